@@ -72,6 +72,8 @@ struct SteeringHeartbeat {
   std::size_t unimpaired_peer_count = 0;
   std::uint64_t peer_routed_address_count = 0;
   PeerReports peer_reports;
+  // By node index: the sender suspects that peer, and the third node answers and does not reach it either.
+  std::array<bool, kGroupSize> is_unreachable{};
   // Of a gateway: every node that forwards says that no other gateway answers.
   bool is_only_gateway = false;
 };

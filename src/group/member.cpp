@@ -98,6 +98,9 @@ void Member::Protocol::advance_control() {
   if (primary_) advance_primary(*primary_, is_in_recovery);
   if (stop_request_ns_ != kNeverNs && !is_stopping_) advance_drain();
   if (!primary_) advance_replica(is_in_recovery);
+  for (const NodeIndex peer : context_.peers) {
+    if (primary_) link_monitor_.record_log_speed(peer, primary_->get_sender().has_slow_link(peer));
+  }
   link_monitor_.advance(election_.suspects_primary());
   durability_.advance();
   advance_lease();
@@ -507,6 +510,10 @@ void Member::Protocol::send_steering_heartbeat() {
     const Announcement& state = received.state;
     heartbeat.nodes[peer] = {state.health, detector_.is_suspected(peer),
                              state.is_serving ? state.claimed_epoch : 0, state.outranks_third_node};
+    const NodeIndex third_node = kGroupSize - context_.self - peer;
+    heartbeat.is_unreachable[third_node] = detector_.is_suspected(third_node) &&
+                                           !detector_.is_suspected(peer) &&
+                                           !received.has_flag(Heartbeat::kReachesThirdNode);
     if (detector_.is_suspected(peer) || !received.has_flag(Heartbeat::kCanForward)) continue;
     heartbeat.can_peer_forward = true;
     heartbeat.peer_reports[peer] = received.path_report;

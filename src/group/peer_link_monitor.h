@@ -35,7 +35,13 @@ class PeerLinkMonitor {
   [[nodiscard]] bool can_carry_log(NodeIndex peer) const;
   // Whether the link to `peer` has recently been slower than the log.
   [[nodiscard]] bool lacks_bandwidth(NodeIndex peer) const {
-    return links_[peer].rate_probe.is_link_slow(context_.running_ns);
+    return links_[peer].rate_probe.is_link_slow(context_.running_ns) ||
+           context_.running_ns < links_[peer].slow_log_end_ns;
+  }
+  // The primary passes LogSender::has_slow_link() in each step. Its last verdict outlives its role, since the
+  // next primary has none until its own log is late.
+  void record_log_speed(NodeIndex peer, bool is_slow) {
+    links_[peer].slow_log_end_ns = is_slow ? context_.running_ns + 2 * kSlowLinkHoldNs : 0;
   }
   // Whether the log reaches this node late, so that the other replica must send it no train.
   [[nodiscard]] bool is_log_late() const { return is_log_late_; }
@@ -65,6 +71,7 @@ class PeerLinkMonitor {
     std::uint64_t sent_number = 0;
     std::optional<MonotonicNs> sent_ns;
     bool was_queued = false;  // The network has accepted the last probe.
+    MonotonicNs slow_log_end_ns = 0;
     Reception reception;
     RateProbe rate_probe;
     QueueDetector queue;

@@ -14,6 +14,7 @@ using Metrics = std::array<int, kGroupSize>;
 class MetricPolicyTest : public testing::Test {
  protected:
   static constexpr int kElectionTimeoutMs = 3;
+  static constexpr int kPeerTimeoutMs = 50;
 
   struct Node {
     MetricPolicy policy;
@@ -57,6 +58,13 @@ class MetricPolicyTest : public testing::Test {
         node.heartbeat.nodes[index].is_suspected = ++node.silence_ms[index] > kElectionTimeoutMs;
       }
     }
+    for (const NodeIndex step : {1, 2}) {
+      const NodeIndex index = (self + step) % kGroupSize;
+      const NodeIndex third_index = kGroupSize - self - index;
+      node.heartbeat.is_unreachable[index] = node.heartbeat.nodes[index].is_suspected &&
+                                             !node.heartbeat.nodes[third_index].is_suspected &&
+                                             nodes_[third_index].silence_ms[index] > kPeerTimeoutMs;
+    }
   }
   [[nodiscard]] Metrics get_metrics() const {
     Metrics metrics{};
@@ -75,13 +83,17 @@ class MetricPolicyTest : public testing::Test {
   int max_lone_survivor_ms_ = 0;
 };
 
-TEST_F(MetricPolicyTest, TheSurvivorsOutrankACrashedNodeUntilItsRoutesHaveLapsed) {
+// Its routing daemon may never withdraw its routes.
+TEST_F(MetricPolicyTest, TheSurvivorsOutrankACrashedNodeUntilItReturns) {
   nodes_[2].is_running = false;
   EXPECT_EQ(run_group(kElectionTimeoutMs + 3), (Metrics{10, 10, 10}));
   EXPECT_EQ(run_group(1), (Metrics{5, 5, 10}));
-  for (int step = 0; step < 745; ++step) ASSERT_EQ(run_group(1), (Metrics{5, 5, 10})) << step;
-  run_group(1);
-  for (int step = 0; step < 2000; ++step) ASSERT_EQ(run_group(1), (Metrics{10, 10, 10})) << step;
+  for (int step = 0; step < 5000; ++step) ASSERT_EQ(run_group(1), (Metrics{5, 5, 10})) << step;
+  nodes_[2].is_running = true;
+  nodes_[2].health = Health::kWithdrawn;
+  for (int step = 0; step < 745; ++step) ASSERT_EQ(run_group(1), (Metrics{5, 5, 0})) << step;
+  run_group(10);
+  for (int step = 0; step < 2000; ++step) ASSERT_EQ(run_group(1), (Metrics{10, 10, 0})) << step;
   EXPECT_EQ(max_lone_survivor_ms_, 0);
 }
 
@@ -198,12 +210,16 @@ TEST_F(MetricPolicyTest, AColdStandbyOutranksTheCrashedPrimaryOnceTheFenceIsOpen
   nodes_[1].health = Health::kHealthy;
   EXPECT_EQ(run_group(100), (Metrics{10, 40, 0}));
   EXPECT_EQ(run_group(1), (Metrics{10, 5, 0}));
+  EXPECT_EQ(run_group(5000), (Metrics{10, 5, 0}));
+  nodes_[1].health = Health::kWithdrawn;  // A switchover.
+  nodes_[2].health = Health::kHealthy;
+  EXPECT_EQ(run_group(1000), (Metrics{10, 0, 5}));
 }
 
 TEST_F(MetricPolicyTest, ALargePoolProlongsTheOutranking) {
   prefix_count_ = 10'000;
   run_group(1);
-  nodes_[2].is_running = false;
+  nodes_[0].is_cut[2] = true;
   EXPECT_EQ(run_group(2750), (Metrics{5, 5, 10}));
   EXPECT_EQ(run_group(10), (Metrics{10, 10, 10}));
 }

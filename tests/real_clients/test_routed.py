@@ -219,6 +219,16 @@ def test_a_node_that_is_killed_after_its_zebra_has_failed_has_no_routes(frr_netw
     group.wait_for_protection()
 
 
+def test_a_node_that_is_killed_together_with_its_zebra_gets_no_traffic(frr_network: FrrNetwork) -> None:
+    group = Group(frr_network, GroupOptions())
+    frr_network.frr_daemons["a", "zebra"].send_signal(signal.SIGSTOP)
+    group.processes.pop("a").kill()
+    time.sleep(2)  # Longer than the survivors outrank a node that one of them still reaches.
+    frr_network.wait_for_next_hops({"b", "c"})
+    group.start_node("a")
+    frr_network.wait_for_next_hops({"b", "c"}, FENCE_TABLE)
+
+
 def test_frr_needs_no_nexthop_compat_mode(frr_network: FrrNetwork) -> None:
     group = Group(frr_network, GroupOptions())
     for name in NODE_NAMES:

@@ -47,15 +47,19 @@ class RoutedMetricTest : public MemberTest, public testing::WithParamInterface<i
 
 INSTANTIATE_TEST_SUITE_P(EachNode, RoutedMetricTest, testing::Range(0, int{kGroupSize}));
 
-TEST_P(RoutedMetricTest, BothSurvivorsOutrankACrashedNodeWithin10Ms) {
+TEST_P(RoutedMetricTest, BothSurvivorsOutrankACrashedNodeFrom10MsOn) {
   get_process(node_).crash();
-  for (const int duration_ms : {10, 490}) {
+  for (const int duration_ms : {10, 490, 3000}) {
     EXPECT_LE(measure_lone_forwarder_ns(convert_ms_to_ns(duration_ms)), 2 * kMillisecondNs);
     EXPECT_EQ(metrics_[next_node_], RouteMetric::kSurvivor);
     EXPECT_EQ(metrics_[third_node_], RouteMetric::kSurvivor);
   }
-  EXPECT_LE(measure_lone_forwarder_ns(kSecondNs), 2 * kMillisecondNs);
-  EXPECT_THAT(metrics_, testing::Each(RouteMetric::kPreferred));
+}
+
+TEST_P(RoutedMetricTest, ALastingCutBetweenTwoNodesEndsTheOutranking) {
+  world_.links[node_][next_node_].is_cut = world_.links[next_node_][node_].is_cut = true;
+  world_.scheduler.run_for(3 * kSecondNs);
+  EXPECT_THAT(metrics_, testing::Not(testing::Contains(RouteMetric::kSurvivor)));
 }
 
 TEST_P(RoutedMetricTest, NoCutGivesOneNodeAllTrafficForOver10Ms) {

@@ -13,7 +13,7 @@ constexpr MonotonicNs kDrainDurationNs = ForwardingLimits().hold_limit_ns;
 // sends traffic.
 constexpr MonotonicNs kStartDurationNs = 100 * kMillisecondNs;
 // The routers fence a silent node within the read lease, and this leaves them time to remove its routes. One
-// that they have not fenced by then is running, and sets its own metric.
+// that the third node still reaches is running, and sets its own metric.
 constexpr MonotonicNs kSilentRouteLifetimeNs = ForwardingLimits().read_lease_ns / 2 * 3;
 // Those three durations grow by this for each announced prefix, which the kernel, the daemon and the routers
 // rewrite.
@@ -58,12 +58,14 @@ void MetricPolicy::record_peers(const SteeringHeartbeat& heartbeat, MonotonicNs 
     if (node == self_) continue;
     const ForwarderState& state = heartbeat.nodes[node];
     Peer& peer = peers_[node];
+    // The routes of a process that has ended stay if its routing daemon has failed too.
+    if (state.health != Health::kWithdrawn && (!state.is_suspected || heartbeat.is_unreachable[node]))
+      peer.route_expiry_ns = now_ns + route_lifetime_ns;
     if (state.is_suspected) {
       peer.suspicion.advance_to(now_ns, kMaxSuspicionStepNs);
       continue;
     }
     peer.suspicion.restart(now_ns);
-    if (state.health != Health::kWithdrawn) peer.route_expiry_ns = now_ns + route_lifetime_ns;
     peer.follow_end_ns = state.outranks_third_node ? now_ns + route_lifetime_ns : 0;
   }
 }
@@ -71,6 +73,7 @@ void MetricPolicy::record_peers(const SteeringHeartbeat& heartbeat, MonotonicNs 
 void MetricPolicy::update_silent_peer(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
   if (silent_peer_) {
     const ForwarderState& state = heartbeat.nodes[*silent_peer_];
+    if (state.is_suspected) outrank_end_ns_ = peers_[*silent_peer_].route_expiry_ns;
     if (now_ns < outrank_end_ns_ && (state.is_suspected || state.health <= Health::kDegraded)) return;
     silent_peer_.reset();
   }

@@ -9,7 +9,10 @@
 //      3 ms  a and b suspect c.
 //      7 ms  a outranks c, and b does too or follows. Both have kSurvivor, and get c's flows.
 //    300 ms  The routers remove c's routes.
-//    753 ms  a and b return to kPreferred, so that they can outrank the next silent node.
+//      5 s   c has restarted and is healthy. a and b return to kPreferred.
+//
+// They stay at kSurvivor while neither reaches c, whose routing daemon may have kept its routes. After a cut
+// between only two nodes they return after 750 ms, so that they can outrank the next silent node.
 #pragma once
 
 #include <optional>
