@@ -1,5 +1,6 @@
 """Real loss, a real MTU limit and a real rate limit on one node's peer link, made with nftables."""
 import contextlib
+import math
 import socket
 import time
 
@@ -10,7 +11,11 @@ from group import Group, GroupOptions
 from network import NEAR_ADDRESSES, NODE_NAMES, SERVER_ADDRESS, Network, get_peer_address
 
 SERVER_PORT = 5300
-FAULT_DURATION_S = 4
+# A rate limit is a fault only once the log exceeds it. So the group's time to notice a fault starts when this
+# many flows have been sent, which takes 0.5 s unless the host delays the test.
+WARM_UP_FLOW_COUNT = 500
+DETECTION_DURATION_S = 1.5
+CHECK_DURATION_S = 2
 MAX_FAULT_DURATION_S = 40  # Each flow needs a source port.
 BURST_INTERVAL_S = 0.02
 BURST_FLOW_COUNT = 20  # Their batch is longer than 600 bytes. The log has about 80,000 bytes a second.
@@ -33,7 +38,7 @@ def impair_peer_link(network: Network, name: str, condition: str) -> None:
 def open_flows(network: Network, group: Group, primary: str) -> tuple[float, list[bool]]:
     """Returns the longest time without a new flow, and is_protected of `primary` per burst.
 
-    It ends once a flow passes after FAULT_DURATION_S.
+    The latter starts after DETECTION_DURATION_S. It ends once a flow passes after CHECK_DURATION_S more.
     """
     with network.enter("server"):
         server = network.enter_context(socket.socket(type=socket.SOCK_DGRAM))
@@ -43,7 +48,8 @@ def open_flows(network: Network, group: Group, primary: str) -> tuple[float, lis
     outages = {}  # The end for each start.
     protection = []
     flow_count = 0
-    while passed_s < start_s + FAULT_DURATION_S:
+    check_start_s = math.inf
+    while passed_s < check_start_s + CHECK_DURATION_S:
         assert time.time() < start_s + MAX_FAULT_DURATION_S, "no new flow passes"
         # A late burst is larger, or the log's rate could fall below that of "rate_limit".
         due_count = BURST_FLOW_COUNT * (1 + int((time.time() - start_s) / BURST_INTERVAL_S))
@@ -52,8 +58,11 @@ def open_flows(network: Network, group: Group, primary: str) -> tuple[float, lis
                 with socket.socket(type=socket.SOCK_DGRAM) as client:
                     client.bind((NEAR_ADDRESSES[flow_count % len(NEAR_ADDRESSES)], 10_000 + flow_count))
                     client.sendto(b"x", (SERVER_ADDRESS, SERVER_PORT))
+        if flow_count >= WARM_UP_FLOW_COUNT:
+            check_start_s = min(check_start_s, time.time() + DETECTION_DURATION_S)
         time.sleep(BURST_INTERVAL_S)
-        protection.append(bool(group.get_status(primary).get("is_protected")))
+        if time.time() >= check_start_s:
+            protection.append(bool(group.get_status(primary).get("is_protected")))
         outages[passed_s] = time.time()
         with contextlib.suppress(BlockingIOError):
             while server.recv(1):
@@ -72,8 +81,7 @@ def test_half_working_link(network: Network, fault: str, is_primary: bool) -> No
     print(f"outage: {outage_s:.3f} s, protected at {sum(protection)} of {len(protection)} bursts")
     assert outage_s < MAX_OUTAGE_S or not IS_QUIET_HOST
     # A lossy link may carry the log in time for a while.
-    late_protection = protection[len(protection) // 2:]
-    assert sum(late_protection) <= (len(late_protection) // 4 if fault == "loss" else 0)
+    assert sum(protection) <= (len(protection) // 4 if fault == "loss" else 0)
     for name in NODE_NAMES:
         network.run(name, "nft flush ruleset")
     group.wait_for_protection()

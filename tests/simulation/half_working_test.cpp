@@ -88,6 +88,18 @@ TEST_F(MemberTest, ExpectedFailureUnevenLossAtThePrimaryDelaysOneReplicasPackets
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ns, 114 * kMillisecondNs), "delay_ns");  // ServiceChecker's bound.
 }
 
+TEST_F(MemberTest, ASlowLinkIsStillReportedJustAfterASwitchover) {
+  start_group({.log_bytes = 4 << 20});
+  world_.links[0][1].is_stream_stalled = true;
+  ASSERT_TRUE(world_.run_until([&] { return get_status(0).reason.find("too slowly") != std::string::npos; },
+                               kSecondNs));
+  ASSERT_EQ(get_process(0).request_switchover(2), std::nullopt);
+  EXPECT_FALSE(world_.run_until([&] { return get_status(2).is_protected; }, 3 * kSecondNs));
+  EXPECT_TRUE(get_status(2).is_serving);
+  world_.links = {};
+  wait_for_protection(world_);
+}
+
 TEST_F(MemberTest, AReplicaOnASlowLinkStaysDegraded) {
   start_group({.log_bytes = 4 << 20});
   world_.is_traffic_paused = true;
