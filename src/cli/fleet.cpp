@@ -167,8 +167,8 @@ void run_shard_gateway(const fleet::Fleet& fleet, const FleetArguments& argument
   block_hangup_signal();
   install_service_logger("gateway");
   for (bool is_stopped = false; !is_stopped;) {
-    const fleet::ShardGateway shard_gateway(fleet, arguments.shard, node::create_gateway_port,
-                                            arguments.gateway_address);
+    fleet::ShardGateway shard_gateway(fleet, arguments.shard, node::create_gateway_port,
+                                      arguments.gateway_address);
     is_stopped = gateway::log_counters_until_stopped(shard_gateway.get_gateway(),
                                                      [&] { return shard_gateway.needs_restart(); });
   }

@@ -18,6 +18,7 @@ class ShardGateway {
                const std::string& address = {});
   ~ShardGateway();
 
+  [[nodiscard]] port::Gateway& get_gateway() { return *gateway_; }
   [[nodiscard]] const port::Gateway& get_gateway() const { return *gateway_; }
   // The gateway runs with settings that the nodes refuse, such as an old tunnel.encrypt_frames, or its shard
   // has been removed.

@@ -202,6 +202,19 @@ TEST(DataSocket, OnlyAnOverflowExcusesLostProbes) {
   EXPECT_GT(receiver.count_drops(), 10U);
 }
 
+TEST_F(TunnelTest, AGatewayThatHasFallenBehindReturnsAsManyFramesAsItAcceptsInOnePoll) {
+  constexpr std::size_t kFrameCount = 100;
+  start_group();
+  for (std::size_t index = 0; index < kFrameCount; ++index) network_.add_input(create_frame(64));
+  const std::vector<Frame> frames = receive_frames(0, kFrameCount);
+  gateways_[0].threads.clear();
+  for (const Frame& frame : frames) ASSERT_EQ(transmit_frames(get_queue(0), {&frame, 1}), 1);
+  gateways_[0].gateway->poll(0, 0);
+  const std::map<std::string, std::uint64_t> counters = gateways_[0].gateway->get_counters();
+  // A pause of this thread can expire their tokens.
+  EXPECT_EQ(counters.at("frames_from_nodes") + counters.at("fenced_datagrams"), kFrameCount);
+}
+
 class TunnelMtuTest : public TunnelTest, public testing::WithParamInterface<std::tuple<int, bool>> {};
 
 TEST_P(TunnelMtuTest, CarriesFramesOfAnySizeInOrderOnTheirQueue) {

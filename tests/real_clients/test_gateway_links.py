@@ -3,9 +3,11 @@ import time
 
 import pytest
 
+from deadlines import DEFAULT_TIMEOUT_S
 from group import Group, GroupOptions
 from link_faults import FullSizeTraffic
-from network import INSIDE_ADDRESS, NODE_NAMES, Network, wait_until
+from network import INSIDE_ADDRESS, NODE_NAMES, Network, repeat_exchange, wait_until
+from test_real_time import TimedTraffic
 
 
 @pytest.mark.parametrize("is_owner, match", [(False, "iifname {} ip length > 1000"),
@@ -23,6 +25,25 @@ def test_of_two_gateways_only_the_one_that_loses_ipv4_packets_is_impaired(
     wait_until(lambda: "the inside link" in network.read_log(f"node-{name}"), "faulty gateway's warning")
     wait_until(lambda: traffic.measure_disruption_s(time.time(), 1) == 0, "intact traffic")
     group.wait_for_primary_reason("its interface is faulty")
+
+
+def test_the_stop_of_the_gateway_that_has_the_addresses_loses_no_packet(network: Network) -> None:
+    group = Group(network, GroupOptions(gateway_count=2))
+    traffic = TimedTraffic(network)
+
+    def stop_owner() -> bool:
+        group.wait_for_protection()
+        neighbour = network.run("access", f"ip neighbour show {INSIDE_ADDRESS}")
+        owner = next(name for name in group.gateways if network.get_mac(name, "inside") in neighbour)
+        with traffic.run():
+            group.gateways[owner].terminate()
+            assert group.gateways[owner].wait(DEFAULT_TIMEOUT_S) == 0
+        group.start_gateway(owner)
+        traffic.receive_datagrams()
+        return traffic.send_times.keys() <= traffic.arrival_times.keys()
+
+    # A stall of the sender can hide one stop's loss.
+    repeat_exchange(lambda: stop_owner() and stop_owner(), "two stops without a loss")
 
 
 def test_the_group_is_not_protected_while_its_only_gateway_has_a_low_mtu(network: Network) -> None:

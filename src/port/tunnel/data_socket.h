@@ -32,6 +32,8 @@ struct DataChannel {
 
 class DataSocket {
  public:
+  static constexpr std::size_t kSlotCount = 16;  // The datagrams, or their trains, of one read.
+
   // Opens each datagram in place, and decides whether its frames are decoded.
   using DatagramFilter = std::function<bool(const DataHeader& header, MutableBytes datagram)>;
 
@@ -65,7 +67,6 @@ class DataSocket {
   }
 
  private:
-  static constexpr std::size_t kSlotCount = 16;
   // Receives one datagram, or a train that the kernel has kept together.
   struct Slot {
     iovec vector;

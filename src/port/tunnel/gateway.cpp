@@ -13,6 +13,7 @@ constexpr MonotonicNs kGatewayHeartbeatTimeoutNs = 15 * kMillisecondNs;
 constexpr MonotonicNs kSteeringLogIntervalNs = 100 * kMillisecondNs;
 constexpr MonotonicNs kImpairmentLogDelayNs = 500 * kMillisecondNs;
 constexpr MonotonicNs kLongSleepDelayNs = 100 * kMillisecondNs;
+constexpr int kMaxBurstCount = 8;  // For each queue and direction in one poll.
 constexpr std::string_view kOverloadImpairment =
     "the gateway drops frames because a thread does not keep up; give it more CPU time";
 
@@ -20,6 +21,17 @@ constexpr std::string_view kOverloadImpairment =
 std::uint32_t get_sleep_us(MonotonicNs idle_ns, std::uint32_t busy_poll_us) {
   if (idle_ns < convert_us_to_ns(busy_poll_us)) return 0;
   return idle_ns < kLongSleepDelayNs ? 50 : 1000;
+}
+
+// A thread that falls behind must return as many frames as it accepts, even if each has a datagram of its
+// own. Otherwise they wait in the socket until the fence drops them.
+void return_frames(GatewayQueue& queue) {
+  constexpr std::size_t kMaxFrameCount = kMaxBurstCount * GatewayQueue::kBurstSize;
+  const DataSocket& socket = queue.get_socket();
+  std::size_t frame_count = 0;
+  do {
+    frame_count += std::max(queue.forward_to_network(), DataSocket::kSlotCount);
+  } while (frame_count < kMaxFrameCount && (socket.has_buffered_input() || socket.get_backlog() > 0));
 }
 
 }  // namespace
@@ -53,7 +65,6 @@ Gateway::Gateway(const GatewayOptions& options, const TrafficPort& network)
 }
 
 bool Gateway::poll(std::size_t thread_index, std::uint32_t timeout_us) {
-  constexpr int kMaxBurstCount = 8;
   Thread& thread = threads_[thread_index];
   const auto has_input = [this](std::size_t index) {
     return queues_[index].get_socket().has_buffered_input();
@@ -72,12 +83,8 @@ bool Gateway::poll(std::size_t thread_index, std::uint32_t timeout_us) {
   for (std::size_t index = 0; index < thread.queue_indexes.size(); ++index) {
     GatewayQueue& queue = queues_[thread.queue_indexes[index]];
     for (int burst = 0; burst < kMaxBurstCount && queue.forward_to_nodes(forwarders, now_ns);) ++burst;
-    bool is_readable = thread.descriptors[index].revents != 0;
-    for (int burst = 0; burst < kMaxBurstCount && (is_readable || queue.get_socket().has_buffered_input());
-         ++burst) {
-      is_readable = false;
-      queue.forward_to_network();
-    }
+    if (thread.descriptors[index].revents != 0 || has_input(thread.queue_indexes[index]))
+      return_frames(queue);
     frame_count += queue.get_counters().frames_to_nodes.get() + queue.get_counters().frames_from_nodes.get();
   }
   return std::exchange(thread.frame_count, frame_count) != frame_count;
@@ -109,6 +116,12 @@ void Gateway::set_node_address(NodeIndex node, const HostPort& address) {
   if (std::exchange(options_.nodes[node], address) == address) return;
   learned_addresses_[node].clear();
   if (to_string(address) != previous_address) replace_session(node, std::nullopt);
+}
+
+bool Gateway::withdraw() {
+  const std::lock_guard lock(mutex_);
+  is_withdrawn_.set(options_.gateways.size() > 1);
+  return is_withdrawn_.get();
 }
 
 std::optional<AddressSet> Gateway::collect_on_link_pool() const {
@@ -267,7 +280,7 @@ void Gateway::handle_report(MutableBytes datagram, MonotonicNs now_ns) {
                              std::max(router_.get_highest_epoch(), network_.steering->get_fence_epoch()),
                              pool.assembler.get_version(),
                              {subnet.address, subnet.length, network_.get_max_mtus()},
-                             !network_.steering->get_path_fault(now_ns).empty(),
+                             is_withdrawn_.get() || !network_.steering->get_path_fault(now_ns).empty(),
                              !get_quality().impairment.empty(),
                              std::max(durable_epoch_, network_.steering->get_durable_fence_epoch())};
   session->send_message(control_socket_, kGatewayIndex, get_object_bytes(status));
@@ -335,7 +348,8 @@ void Gateway::send_network_heartbeat(MonotonicNs now_ns) {
   if (now_ns >= impairment_log_ns_ && logged_impairment_ != quality.impairment)
     log_warning("{}", quality.impairment);
   if (now_ns >= impairment_log_ns_ || quality.impairment.empty()) logged_impairment_ = quality.impairment;
-  if (!network_.steering->get_path_fault(now_ns).empty()) state.health = Health::kWithdrawn;
+  if (is_withdrawn_.get() || !network_.steering->get_path_fault(now_ns).empty())
+    state.health = Health::kWithdrawn;
   if (now_ns < next_heartbeat_ns_ && state.health == reported_state_.health &&
       state.primary_epoch == reported_state_.primary_epoch)
     return;

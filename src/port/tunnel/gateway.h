@@ -29,6 +29,9 @@ class Gateway {
   // Machine replacement: only a node that is configured with `address` counts as `node` from now on, unless
   // another one shows that the group has admitted it.
   void set_node_address(NodeIndex node, const HostPort& address);
+  // Leaves the network's traffic to another gateway, and forwards what still arrives. Returns false, and
+  // does nothing, if the group has no other.
+  bool withdraw();
   [[nodiscard]] const TrafficPort& get_network() const { return network_; }
   // The union of the on-link pools of the nodes that may be forwarding. Empty while no such node has sent
   // one.
@@ -79,6 +82,7 @@ class Gateway {
   // Sequentially consistent: a thread that sees a node among the forwarders also sees its session.
   std::atomic<std::uint64_t> session_version_{0};  // Counts the changes of sessions_.
   std::atomic<ForwarderSet> forwarders_;
+  Relaxed<bool> is_withdrawn_;
   // Thread 0 only.
   Router router_;
   ForwarderState reported_state_;  // In the last heartbeat to the network port.

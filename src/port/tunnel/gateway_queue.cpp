@@ -96,15 +96,16 @@ DataHeader GatewayQueue::create_header(NodeIndex node, MonotonicNs now_ns) const
           .node = static_cast<std::uint16_t>(node)};
 }
 
-void GatewayQueue::forward_to_network() {
+std::size_t GatewayQueue::forward_to_network() {
   if (!socket_.has_buffered_input()) oldest_token_ns_ = std::numeric_limits<MonotonicNs>::max();
   const std::span<const Frame> frames(frames_.data(), socket_.receive_frames(frames_));
   counters_.incomplete_frames.set(socket_.get_incomplete_frame_count());
-  if (frames.empty()) return;
+  if (frames.empty()) return 0;
   // The nodes' tokens are passed on, since this thread too may be paused after its check.
   const std::size_t emitted_count = network_.transmit(frames, network_.take_fence_token(oldest_token_ns_));
   counters_.frames_from_nodes.add(emitted_count);
   counters_.frames_refused_by_network.add(frames.size() - emitted_count);
+  return frames.size();
 }
 
 bool GatewayQueue::accept_datagram(const DataHeader& header, MutableBytes datagram) {

@@ -42,12 +42,15 @@ struct GatewayCounters {
 // One thread uses a queue.
 class GatewayQueue {
  public:
+  static constexpr std::size_t kBurstSize = 128;
+
   GatewayQueue(const GatewayOptions& options, PortQueue& network);
 
   void set_paths(const NodePaths& paths);
   // Forwards one burst. Returns whether it was a full one.
   bool forward_to_nodes(ForwarderSet forwarders, MonotonicNs now_ns);
-  void forward_to_network();
+  // Returns how many frames it has read.
+  std::size_t forward_to_network();
 
   [[nodiscard]] const DataSocket& get_socket() const { return socket_; }
   [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }
@@ -78,7 +81,7 @@ class GatewayQueue {
   DropMonitor drop_monitor_;
   Relaxed<bool> is_overloaded_;
   MonotonicNs next_flush_ns_ = 0;
-  std::array<Frame, 128> frames_;
+  std::array<Frame, kBurstSize> frames_;
   GatewayCounters counters_;
 };
 
