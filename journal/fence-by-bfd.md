@@ -21,4 +21,29 @@ So `fence.nft` now marks the router's BFD packets by their IP identification, an
 A key that asserts a fast fence was the alternative, but would stay true after a router's replacement. Two marked packets in a row count, since a counter reaches any one value.
 
 Still open: such a router can pass a late packet of a large pool, which the status now says. A router that is fast enough but has no `fence.nft` is not `protected` with one either. The IPv6 fence still waits for its one route.
-The routers also move inbound traffic route by route, so with 32,768 prefixes a crash costs over a second (`tests/known_bugs/large_pool_prolongs_crash`).
+That remainder is a limit of the fence, like the lack of any filter: no code on the node runs between its pause and its late frame.
+
+## Inbound traffic
+
+The routers also move inbound traffic route by route. One run each, at a load average of 55 to 95 on 32 CPUs:
+
+| Prefixes | Outage after a crash | CPU time of an outside router's BIRD |
+| --- | --- | --- |
+| 4,096 | 0.48 s | 0.39 s |
+| 8,192 | 0.82 s | 0.68 s |
+| 16,384 | 1.76 s | 1.30 s |
+| 32,768 | 2.57 s | 3.52 s |
+| 32,768, with `lease_ms = 5000`, so without the survivors' MED 5 | 2.68 s | 1.20 s |
+
+| Option | Result |
+| --- | --- |
+| No MED 5 for a large pool | The last row. The withdrawal alone takes too long |
+| One route that stands for all, by a policy rule or a recursive next hop | Not built. The operator would need a table for each group, and it waits for BIRD's busy main loop |
+| `fib_multipath_use_neigh` | Not built. The kernel of a killed process still answers ARP |
+| Call no pool above 4,096 prefixes `protected` | Not built. Such a group could never pass a rolling restart's check |
+| `fwd` in a netdev egress chain | Not built. A packet for an interface without carrier never gets there, and the file would need every device at load time |
+| Chosen: `fence.nft` learns the group and its attracting nodes from the probes, and redirects by `dup` and `drop` in the forward hook | 354 ms with 32,768 prefixes, at a load average of 200 |
+
+Only large pools tag their probes, so nothing is redirected for the others or for nodes of 0.5.0. An untagged probe also keeps a node's traffic, or a machine that has moved to a small shard would lose it to its former group.
+The first version had the index in the ID's low bits, and redirected nothing: nftables 1.0.6 copies a raw payload into the mark without converting its byte order. The index is now in both outer bytes.
+All redirected packets go to one survivor, which has two thirds of the inbound traffic until the routes have moved.

@@ -63,8 +63,7 @@ class Nat64Network(RoutedNetwork):
     def _add_group_routes(self) -> None:
         super()._add_group_routes()
         for host in ("access", *ROUTERS["inside"], *SUBNETS):
-            self.run(host, "sysctl --quiet net.ipv6.conf.default.accept_dad=0"
-                           " net.ipv6.conf.all.disable_ipv6=0"
+            self.run(host, "sysctl --quiet net.ipv6.conf.all.disable_ipv6=0"
                            f" net.ipv6.conf.all.forwarding={int(host != 'phone')} net.ipv6.icmp.ratelimit=0"
                            " net.ipv6.fib_multipath_hash_policy=3 net.ipv6.fib_multipath_hash_fields=55")
         for host, subnet in SUBNETS.items():
@@ -72,23 +71,30 @@ class Nat64Network(RoutedNetwork):
                            f"address add {subnet}1/64 dev {host}")
             self.configure(host, "link set lo up", "link set lan up", f"address add {subnet}10/64 dev lan",
                            f"route add default via {subnet}1")
-        self.configure("access", "address add 2001:db8::1/64 dev inside nodad",
+        self.configure("access", "address add 2001:db8::1/64 dev inside",
                        f"route add {CLAT_ADDRESS} via {SUBNETS['clat']}10")
         for subnet_number, name in enumerate(NODE_NAMES, 1):
             self.run(name, "sysctl --quiet net.ipv6.conf.default.disable_ipv6=0"
-                           " net.ipv6.conf.inside.accept_dad=0 net.ipv6.conf.inside.disable_ipv6=0")
+                           " net.ipv6.conf.inside.disable_ipv6=0")
             self.configure(name, f"address add 2001:db8:0:{subnet_number}::1/64 dev inside")
         node_interfaces = ", ".join(f"node-{name}" for name in NODE_NAMES)
         for host_number, router in enumerate(ROUTERS["inside"], 2):
-            self.configure(router, f"address add 2001:db8::{host_number}/64 dev edge nodad", *(
-                f"address add 2001:db8:0:{subnet_number}::{host_number}/64 dev node-{name} nodad"
+            self.configure(router, f"address add 2001:db8::{host_number}/64 dev edge", *(
+                f"address add 2001:db8:0:{subnet_number}::{host_number}/64 dev node-{name}"
                 for subnet_number, name in enumerate(NODE_NAMES, 1)))
             for table in FENCE_TABLES.values():
                 self.run(router, f"ip -6 rule add fwmark {table} table {table}")
             self.run(router, f"nft --define 'node_interfaces={{ {node_interfaces} }}'"
                              f" --file {CONFIG_DIRECTORY}/fence-nat64.nft")
+        self._wait_for_ipv6_addresses()
         self._start_unbound()
         self._start_clat()
+
+    def _wait_for_ipv6_addresses(self) -> None:
+        """As a network manager does at boot. A DPDK node's TAP interface has no carrier until ftnat runs."""
+        for host in ("access", *ROUTERS["inside"], *SUBNETS, *(() if self.dpdk_keys else NODE_NAMES)):
+            wait_until(lambda: "tentative" not in self.run(host, "ip -6 address show"),
+                       f"end of duplicate address detection on {host}")
 
     def _start_unbound(self) -> None:
         zone_path, config_path = (self.log_directory / name for name in ("root.zone", "unbound.conf"))

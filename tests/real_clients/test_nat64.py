@@ -150,8 +150,7 @@ def test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative(nat64_ne
     group.processes["a"].kill()
     group.processes["a"].wait()
     network.kill_daemon("a")
-    network.run("a", "sysctl --quiet net.ipv6.conf.inside.accept_dad=1"
-                     " net.ipv6.neigh.inside.retrans_time_ms=3600000")
+    network.run("a", "sysctl --quiet net.ipv6.neigh.inside.retrans_time_ms=3600000")
     address = "2001:db8:0:1::1/64 dev inside"
     network.configure("a", f"address delete {address}", f"address add {address}")
     group.start_node("a")
@@ -163,17 +162,29 @@ def test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative(nat64_ne
     group.wait_for_protection()
 
 
+@pytest.mark.parametrize("nat64_network", ["bird", "dpdk"], indirect=True)
 def test_a_node_that_does_not_announce_the_nat64_prefix_is_not_protected(nat64_network: Nat64Network) -> None:
     network = nat64_network
     group = Group(network, GroupOptions(nat64_keys=NAT64_KEYS))
     path = network.log_directory / "bird-a.conf"
-    path.write_text(path.read_text().replace("from inside_nat64_router {",
-                                             "from inside_nat64_router { ipv6 { export none; };"))
+    config = path.read_text()
+    session = "from inside_nat64_router {"
+    path.write_text(config.replace(session, session + " ipv6 { export none; };", 1))  # To one of two routers.
     network.signal_bird("a", signal.SIGHUP)
-    wait_until(lambda: not network.is_announcing_ipv6("a"), "withdrawal of the NAT64 prefix")
-    time.sleep(3)
-    if group.wait_for_status("a")["is_protected"]:
-        pytest.xfail("no probe passes the routers' IPv6 fence")
+    group.wait_for_reason("a", "may not announce the NAT64 prefix")
+    network.wait_for_next_hops({"b", "c"})
+    assert not group.wait_for_status(group.wait_for_primary(excluded_name="a"))["is_protected"]
+    path.write_text(config)
+    network.signal_bird("a", signal.SIGHUP)
+    group.wait_for_protection()
+
+
+def test_a_router_that_forwards_no_probe_impairs_no_nat64_node(nat64_network: Nat64Network) -> None:
+    nat64_network.run("inside1", "nft --file -", """table inet acl { chain forward {
+        type filter hook forward priority 0; iifname "node-*" oifname "node-*" drop; }; }""")
+    group = Group(nat64_network, GroupOptions(nat64_keys=NAT64_KEYS))
+    time.sleep(2)
+    group.wait_for_protection()
 
 
 def test_nat64_starts_by_a_restart_and_a_reload_and_follows_the_routes(nat64_network: Nat64Network) -> None:

@@ -4,14 +4,17 @@ from contextlib import ExitStack
 
 import pytest
 
+from flows import open_connection
 from group import Group, GroupOptions
-from network import DEFAULT_TIMEOUT_S, EXTERNAL_PREFIX, wait_until
-from routed_network import FENCE_TABLE, RoutedNetwork, get_edge_address, get_link_address
+from network import DEFAULT_TIMEOUT_S, EXTERNAL_PREFIX, NODE_NAMES, wait_until
+from routed_network import FENCE_TABLE, ROUTERS, RoutedNetwork, get_edge_address, get_link_address
 from test_routed import count_fenced_packets
 
 # The first two bytes of a BFD control packet: the version and diagnostic, and the state.
 BFD_UP, BFD_EXPIRED, BFD_ADMIN_DOWN = b"\x20\xc0", b"\x21\x40", b"\x27\x00"
 BGP_OPEN, BGP_KEEPALIVE = (b"\xff" * 16 + b"\x00\x13" + message_type for message_type in (b"\x01", b"\x04"))
+LARGE_POOL = '", "'.join([EXTERNAL_PREFIX,
+                          *(f"198.19.{index // 128}.{index % 128 * 2}/32" for index in range(4096))])
 
 
 def test_an_expired_bfd_session_closes_the_fence_while_the_routes_stay(routed_network: RoutedNetwork) -> None:
@@ -89,9 +92,7 @@ def test_an_expired_bfd_session_closes_the_fence_while_the_routes_stay(routed_ne
 
 def test_a_large_pool_needs_the_fence_that_closes_with_bfd(routed_network: RoutedNetwork) -> None:
     group = Group(routed_network, GroupOptions(nat_keys="port_block_size = 4096"))
-    prefixes = '", "'.join([EXTERNAL_PREFIX, *(f"198.18.{index // 128}.{index % 128 * 2}/32"
-                                               for index in range(4096))])
-    group.edit_config(EXTERNAL_PREFIX, prefixes)
+    group.edit_config(EXTERNAL_PREFIX, LARGE_POOL)
 
     def is_refused() -> bool:
         try:
@@ -118,3 +119,22 @@ def test_a_large_pool_needs_the_fence_that_closes_with_bfd(routed_network: Route
     router = get_link_address("a", "outside", "outside2")
     wait_until(lambda: f"the router {router} has not loaded" in routed_network.read_log("node-a"), "warning")
     assert not group.wait_for_status("a")["is_protected"]
+
+
+def test_a_large_pools_packets_avoid_a_dead_node_while_its_routes_stay(routed_network: RoutedNetwork) -> None:
+    """A static route stands for one that BIRD has not rewritten yet."""
+    network = routed_network
+    group = Group(network, GroupOptions(nat_keys="port_block_size = 4096"))
+    _, inbound = open_connection(network)
+    group.reload_pool(LARGE_POOL)
+    for name in NODE_NAMES:
+        group.wait_for_protection()
+        for router in ROUTERS["outside"]:
+            gateway = get_link_address(name, "outside", name)
+            network.configure(router, f"route replace {inbound.destination[0]} via {gateway}")
+            wait_until(lambda: f"node-{name}" in network.run(router, "nft list map ip ftnat_fence member_ids"),
+                       "member ID")
+        group.processes[name].kill()
+        group.processes[name].wait()
+        inbound.deliver_payload(name.encode())
+        group.start_node(name)

@@ -23,7 +23,15 @@ std::vector<Ipv6Address> KernelRoutes::read_own_ipv6_addresses() {
   std::ifstream table("/proc/thread-self/net/if_inet6");
   OwnIpv6Addresses addresses = parse_own_ipv6_addresses(table, interface_index_);
   is_ipv6_address_pending_.set(addresses.is_global_address_pending);
+  std::vector<Ipv6Address> global_addresses;
+  std::ranges::copy_if(addresses.usable, std::back_inserter(global_addresses), is_routable_unicast);
+  if (!global_addresses.empty()) global_ipv6_addresses_.set(std::move(global_addresses));
   return std::move(addresses.usable);
+}
+
+Nat64Paths KernelRoutes::get_nat64_paths(const Ipv6Prefix& prefix) const {
+  if (!ipv6_) return {};
+  return {prefix.address, global_ipv6_addresses_.get(), ipv6_->get_active_macs()};
 }
 
 void KernelRoutes::ignore_route_writer(std::uint32_t port_id) {

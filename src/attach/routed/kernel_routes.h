@@ -2,6 +2,7 @@
 #pragma once
 
 #include "attach/routed/gateway_solicitor.h"
+#include "attach/routed/nat64_prober.h"
 #include "attach/routed/own_ipv6_addresses.h"
 #include "attach/routed/route_reader.h"
 #include "base/address_set.h"
@@ -41,6 +42,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   [[nodiscard]] bool has_ipv6_routes() const { return ipv6_ && ipv6_->has_routes(); }
   // See OwnIpv6Addresses::is_global_address_pending.
   [[nodiscard]] bool is_ipv6_address_pending() const { return is_ipv6_address_pending_.get(); }
+  [[nodiscard]] Nat64Paths get_nat64_paths(const Ipv6Prefix& prefix) const;
   [[nodiscard]] bool has_routes() const { return ipv4_.has_routes() || has_ipv6_routes(); }
   [[nodiscard]] std::uint64_t get_routed_address_count() const {
     return ipv4_.get_routed_address_count() + (ipv6_ ? ipv6_->get_routed_address_count() : 0);
@@ -55,7 +57,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_.get(); }
 
  private:
-  // Also sets is_ipv6_address_pending_.
+  // Also sets is_ipv6_address_pending_ and global_ipv6_addresses_.
   std::vector<Ipv6Address> read_own_ipv6_addresses();
 
   const int interface_index_;
@@ -64,6 +66,8 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   std::optional<GatewaySolicitor> solicitor_;  // With ipv6_.
   port::SourceMac source_mac_;
   Relaxed<bool> is_ipv6_address_pending_;
+  // The last ones stay after their removal, since the routers may still have one as their next hop.
+  SharedValue<std::vector<Ipv6Address>> global_ipv6_addresses_;
   Counter progress_count_;
 };
 

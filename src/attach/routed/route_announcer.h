@@ -41,6 +41,10 @@ class RouteAnnouncer final : public Task {
   void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes);
   [[nodiscard]] bool has_outside_prefixes() const { return has_outside_prefixes_; }
   [[nodiscard]] std::int64_t get_prefix_count() const { return prefix_count_.get(); }
+  // Empty while the node has no routes.
+  [[nodiscard]] std::optional<Ipv6Prefix> get_announced_nat64_prefix() const {
+    return metric_.get() == RouteMetric::kNoRoutes ? std::nullopt : nat64_prefix_.get();
+  }
   // The last one that has been written completely.
   [[nodiscard]] RouteTransition get_transition() const { return transition_.get(); }
   [[nodiscard]] ZebraGuard& get_zebra_guard() { return zebra_guard_; }

@@ -173,8 +173,12 @@ void RouteReader<Prefix>::publish_snapshot(Neighbours gateway_macs, MonotonicNs 
   remove_new_gateways(routes, now_ns);
   destinations_ = next_destinations_.get();
   std::uint64_t address_count = 0;
-  for (const auto& [prefix, gateways] : routes)
+  std::set<port::MacAddress> active_macs;
+  for (const auto& [prefix, gateways] : routes) {
     address_count += count_common_addresses(*destinations_, prefix);
+    for (const Address gateway : gateways) active_macs.insert(gateway_macs.at(gateway));
+  }
+  active_macs_.set({active_macs.begin(), active_macs.end()});
   const bool has_routes = !routes.empty();
   // The other routes still hide shorter prefixes. Their frames are dropped, or wait for a gateway's address.
   routes.insert(routes_.begin(), routes_.end());

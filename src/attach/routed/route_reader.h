@@ -39,6 +39,8 @@ class RouteReader {
   [[nodiscard]] std::uint64_t get_version() const { return version_.get(); }
   // For IPv6: the IPv4 neighbours that have a gateway's MAC address.
   [[nodiscard]] Ipv4Neighbours get_ipv4_aliases() const { return ipv4_aliases_.get(); }
+  // Of the gateways that get traffic, unlike a new one.
+  [[nodiscard]] std::vector<port::MacAddress> get_active_macs() const { return active_macs_.get(); }
   // Whether any route is usable.
   [[nodiscard]] bool has_routes() const { return has_routes_.get(); }
   // Of the destinations, summed over the usable routes: an aggregate does not replace a more specific route.
@@ -72,6 +74,7 @@ class RouteReader {
   MonotonicNs next_probe_ns_ = 0;
   SharedValue<std::shared_ptr<const Snapshot>> snapshot_;
   SharedValue<Ipv4Neighbours> ipv4_aliases_;
+  SharedValue<std::vector<port::MacAddress>> active_macs_;
   Counter version_;  // Follows snapshot_, whose lock orders its contents.
   Relaxed<bool> has_routes_;
   Counter routed_address_count_;

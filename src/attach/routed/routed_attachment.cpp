@@ -1,5 +1,7 @@
 #include "attach/routed/routed_attachment.h"
 
+#include <xxhash.h>
+
 #include "base/clock.h"
 
 namespace ftnat::attach {
@@ -16,6 +18,8 @@ constexpr MonotonicNs kRouteConvergenceNs = 150 * kMillisecondNs;
 
 constexpr std::string_view kStaleRoutesFault =
     "the routing daemon keeps the routes of a BGP session that has ended";
+constexpr std::string_view kNat64FenceFault =
+    "an inside router drops its IPv6 probes; the routing daemon may not announce the NAT64 prefix";
 constexpr std::string_view kStalledZebraFault =
     "the routing daemon's zebra is stalled or has ended since bgpd started";
 
@@ -37,6 +41,10 @@ RoutedAttachment::RoutedAttachment(const port::XdpDevices& devices, const port::
       sessions_{SessionMonitor(devices, Side::kInside, routes_[0], announcer_),
                 SessionMonitor(devices, Side::kOutside, routes_[1], announcer_)} {
   for (KernelRoutes& routes : routes_) routes.ignore_route_writer(announcer_.get_netlink_port_id());
+  probers_[0].enable_nat64_probes([this] {
+    const std::optional<Ipv6Prefix> prefix = announcer_.get_announced_nat64_prefix();
+    return prefix ? routes_[0].get_nat64_paths(*prefix) : Nat64Paths();
+  });
   // Until the first deadline, the XDP program passes the sessions' packets.
   if (routes_[0].is_ipv6_address_pending()) devices_.set_session_deadline(get_monotonic_ns());
 }
@@ -48,6 +56,18 @@ std::vector<RouterAddresses> RoutedAttachment::list_routers(std::size_t side) {
   routers.reserve(macs.size());
   for (const auto& [address, mac] : macs) routers.push_back({address, mac});
   return routers;
+}
+
+// Several groups may share a router and a group_id, but no pool. Most reloads keep the ends of this one's.
+void RoutedAttachment::set_announced_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
+  announcer_.set_outside_prefixes(prefixes);
+  if (std::ssize(prefixes) <= kMaxRouteFencedPrefixCount) return member_id_.set(0);
+  const auto [first, last] = std::ranges::minmax(prefixes);
+  const std::array addresses = {first.address.value, last.address.value};
+  const auto hash = static_cast<std::uint32_t>(XXH3_64bits(addresses.data(), sizeof addresses));
+  constexpr std::uint32_t kMarkerBits = 0x00010100;
+  constexpr std::uint32_t kIndexUnit = 0x01000001;
+  member_id_.set((hash & ~(3 * kIndexUnit)) | kMarkerBits | self_ * kIndexUnit);
 }
 
 void RoutedAttachment::set_nat64(const Ipv6Prefix& prefix, const std::vector<Ipv6Prefix>& inside_prefixes) {
@@ -68,6 +88,8 @@ void RoutedAttachment::send_heartbeat(const SteeringHeartbeat& heartbeat, Monoto
       announcer_.has_outside_prefixes() ? std::optional(announcer_.get_prefix_count()) : std::nullopt,
       now_ns);
   announcer_.set_metric(decision);
+  probers_[1].set_tag({member_id_.get(), decision.metric == RouteMetric::kSurvivor ||
+                                             decision.metric == RouteMetric::kPreferred});
   quality_.is_announcing_routes = decision.metric != RouteMetric::kNoRoutes;
   quality_.outranked_node = decision.outranked_node;
   update_node_need(heartbeat, now_ns);
@@ -101,6 +123,9 @@ void RoutedAttachment::update_quality(const SteeringHeartbeat& heartbeat, Monoto
   } else if (now_ns >= missing_routes_deadline_ns_) {
     quality_.impairment = "its route tables lack destinations that another node has routes to";
   }
+  nat64_hold_down_.update_impairment(probers_[0].is_nat64_fenced() ? kNat64FenceFault : std::string_view(),
+                                     now_ns);
+  if (!nat64_hold_down_.get_impairment().empty()) quality_.impairment = kNat64FenceFault;
   if (needs_ipv6_.get() && !routes_[0].has_ipv6_routes()) {
     quality_.impairment = devices_.receives_ipv6()
                               ? "inside.route_table has no IPv6 route to a reachable router"

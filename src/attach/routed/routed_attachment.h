@@ -29,9 +29,7 @@ class RoutedAttachment final : public Attachment {
   [[nodiscard]] std::vector<Task*> get_tasks() override {
     return {&routes_[0], &routes_[1], &probers_[0], &probers_[1], &announcer_, &sessions_[0], &sessions_[1]};
   }
-  void set_announced_prefixes(const std::vector<Ipv4Prefix>& prefixes) override {
-    announcer_.set_outside_prefixes(prefixes);
-  }
+  void set_announced_prefixes(const std::vector<Ipv4Prefix>& prefixes) override;
   void set_early_prefixes(const std::vector<Ipv4Prefix>& prefixes) override {
     announcer_.set_early_prefixes(prefixes);
   }
@@ -76,7 +74,9 @@ class RoutedAttachment final : public Attachment {
   std::array<port::StallTimer, 2> routes_stalls_;
   std::array<port::StallTimer, 2> prober_stalls_;
   std::array<port::StallTimer, 2> session_stalls_;
-  Relaxed<bool> needs_ipv6_;  // The policy has NAT64.
+  Relaxed<bool> needs_ipv6_;             // The policy has NAT64.
+  Relaxed<std::uint32_t> member_id_;     // See ProbeTag.
+  port::HoldDownTimer nat64_hold_down_;  // A cold standby has no routes, and so cannot probe.
   port::SilenceTimer peer_outage_;
   port::PathJudge judge_{describe_link};
   PathQuality quality_;

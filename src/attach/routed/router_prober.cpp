@@ -30,12 +30,14 @@ MonotonicNs RouterProber::step(MonotonicNs now_ns) {
     next_update_ns_ = now_ns + kRouterUpdateIntervalNs;
     update_routers(now_ns);
     measurement_.set(measure_link(now_ns));
+    if (get_nat64_paths_) probe_nat64_paths(now_ns);
   }
   for (auto& [address, router] : routers_) {
     // The one with the longest common prefix is in the router's subnet.
     const auto own_address = std::ranges::min_element(
         own_addresses_, {}, [value = address.value](Ipv4Address own) { return own.value ^ value; });
     if (own_address == own_addresses_.end() || now_ns >= router.route_ns + kDelayTestDurationNs) continue;
+    router.path.set_tag(tag_.get());
     router.path.send_due_probes(sender_, router.addresses, *own_address, mtu_.get(), now_ns);
   }
   progress_count_.add();
@@ -47,6 +49,7 @@ void RouterProber::receive_answers(MonotonicNs now_ns) {
   for (int index = 0; index < kMaxFrameCount; ++index) {
     const std::optional<port::EthernetFrame> frame = arp_link_->receive();
     if (!frame) break;
+    nat64_prober_.handle_frame(*frame, now_ns);
     const std::optional<ArpPacket> packet = parse_arp(*frame);
     if (!packet || packet->is_request || frame->header.destination != sender_.create_header({}).source)
       continue;
@@ -75,6 +78,16 @@ void RouterProber::update_routers(MonotonicNs now_ns) {
   }
   std::erase_if(routers_,
                 [&](const auto& entry) { return now_ns >= entry.second.route_ns + kRouterLifetimeNs; });
+}
+
+void RouterProber::probe_nat64_paths(MonotonicNs now_ns) {
+  std::vector<port::MacAddress> forwarding_macs;
+  for (const auto& [address, router] : routers_) {
+    if (router.route_ns == now_ns && router.path.passes_forwarded_probes())
+      forwarding_macs.push_back(router.addresses.mac);
+  }
+  nat64_prober_.send_due_probes(sender_, get_nat64_paths_(), forwarding_macs, now_ns);
+  is_nat64_fenced_.set(nat64_prober_.is_fenced());
 }
 
 PathMeasurement RouterProber::measure_link(MonotonicNs now_ns) {

@@ -76,7 +76,9 @@ std::optional<SegmentHeartbeat> parse_segment_heartbeat(const port::EthernetFram
 // A probe of a PathMeter, or its answer. See ip_probe.h.
 struct PathProbe {
   ProbeHeader header{};
-  std::uint32_t host_fault_count = 0;  // Of a kPathAnswer: the sender's part. See PathMeter::handle_answer().
+  // Of a kPathAnswer: the sender's part. See PathMeter::handle_answer(). A kRouterProbe has a ProbeTag here
+  // and in header.node.
+  std::uint32_t host_fault_count = 0;
   std::uint64_t sequence = 0;
   MessageTags tags{};  // As in a SegmentHeartbeat. A kRouterProbe has only its random sequence number.
 };

@@ -67,9 +67,10 @@ void RouterPath::send_due_probes(PaddedFrameSender& sender, const RouterAddresse
   const auto send_probes = [&](port::PathMeter& meter, Ipv4Address destination) {
     meter.get_pacer().set_stream_count(stream_count_);
     while (const std::optional<std::uint64_t> sequence = meter.take_due_probe(now_ns)) {
-      send_ip_probe(sender, router.mac, own_address, destination,
-                    {.header = {kProbeVersion, kRouterProbe}, .sequence = *sequence},
-                    port::PathMeter::is_full_size(*sequence) ? mtu : 0);
+      send_ip_probe(
+          sender, router.mac, own_address, destination,
+          {{kProbeVersion, kRouterProbe, 0, tag_.attracts_traffic}, htonl(tag_.member_id), *sequence},
+          port::PathMeter::is_full_size(*sequence) ? mtu : 0);
     }
   };
   send_probes(forwarded_, own_address);

@@ -24,6 +24,13 @@ struct RouterAddresses {
   port::MacAddress mac{};
 };
 
+// Lets packaging/routed/fence.nft move a node's traffic at once, while the router rewrites a large pool's
+// routes.
+struct alignas(8) ProbeTag {
+  std::uint32_t member_id = 0;  // Names the group and the node, in that file's format. 0: none.
+  bool attracts_traffic = false;
+};
+
 class RouterPath {
  public:
   // is_routed: BFD shows that the link passes IPv4, and no claim needs the router's limit on ARP.
@@ -31,6 +38,7 @@ class RouterPath {
 
   // See ProbePacer.
   void set_stream_count(std::size_t stream_count) { stream_count_ = stream_count; }
+  void set_tag(const ProbeTag& tag) { tag_ = tag; }
   void request_test();
   [[nodiscard]] bool has_undecided_loss() const;
 
@@ -45,6 +53,9 @@ class RouterPath {
   [[nodiscard]] bool is_rate_limited() const {
     const port::PathMeter& meter = select_ip_meter();
     return meter.get_pacer().is_backing_off() && meter.may_be_rate_limited();
+  }
+  [[nodiscard]] bool passes_forwarded_probes() const {
+    return port::find_impairment(forwarded_.measure_path()) == port::Impairment::kNone;
   }
   // Whether the router is known to answer IPv4 probes, so that their silence is a fault of the path.
   [[nodiscard]] bool has_ip_answer() const { return has_ip_answer_; }
@@ -62,6 +73,7 @@ class RouterPath {
   RandomSource random_;
   bool is_routed_;
   std::size_t stream_count_ = 1;
+  ProbeTag tag_;
   port::PathMeter forwarded_;
   Fallback echoed_;
   Fallback arp_;

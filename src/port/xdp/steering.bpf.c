@@ -82,10 +82,8 @@ int steer_frame(struct xdp_md* context) {
   const struct FrameVerdict verdict = classify_frame(&constants, frame, end);
   if (verdict.kind == kForeignFrame) return XDP_DROP;
   if (verdict.kind == kKernelFrame) return XDP_PASS;
-  if (verdict.kind == kHostFrame) {
-    const __u32 tag = verdict.side == 0 ? constants.side_tags[0] : constants.side_tags[1];
-    return filter_sessions((const void*)(frame + ETH_HLEN + (tag != 0 ? 4 : 0)), end, verdict.side, verdict.address_index);
-  }
+  if (verdict.kind == kHostFrame)
+    return filter_sessions((const void*)(frame + verdict.ip_offset), end, verdict.side, verdict.address_index);
   const long excess_bytes = end - frame - kMaxXdpFrameBytes;
   if (excess_bytes > 0) bpf_xdp_adjust_tail(context, -excess_bytes);
   return bpf_redirect_map(&sockets, context->rx_queue_index, XDP_DROP);

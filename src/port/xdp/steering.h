@@ -58,6 +58,7 @@ struct FrameVerdict {
   enum FrameKind kind;
   int side;           // Of a kHostFrame or a kNatFrame.
   int address_index;  // Of a kHostFrame, in host_addresses.
+  int ip_offset;      // Of a kHostFrame.
 };
 
 static inline __attribute__((always_inline)) __u32 load_frame_word(const __u8* bytes) {
@@ -66,8 +67,10 @@ static inline __attribute__((always_inline)) __u32 load_frame_word(const __u8* b
 
 // `type` is the EtherType of a unicast frame. Of its IPv6, the kernel keeps only ICMPv6 that cannot have been
 // routed: neighbour discovery has the hop limit 255. So a reload may change the NAT64 prefix, and no BGP
-// session runs over IPv6, where it would outlast the node's lease.
-static inline __attribute__((always_inline)) int is_nat64_frame(const __u8* type, const __u8* end) {
+// session runs over IPv6, where it would outlast the node's lease. It also gets the node's own probes: echo
+// replies whose identifier and sequence number are mac_suffix.
+static inline __attribute__((always_inline)) int is_nat64_frame(const __u8* type, const __u8* end,
+                                                                __u32 mac_suffix) {
   enum {
     kIpv6 = 0x86DD,
     kNextHeaderOffset = 8,
@@ -75,9 +78,12 @@ static inline __attribute__((always_inline)) int is_nat64_frame(const __u8* type
     kDestinationOffset = 26,
     kHeaderEnd = 42
   };
-  enum { kIcmpv6 = 58, kFirstNeighbourDiscoveryType = 133, kLinkLocal = 0xFE80 };
+  enum { kIcmpv6 = 58, kEchoReply = 129, kFirstNeighbourDiscoveryType = 133, kLinkLocal = 0xFE80 };
   if ((type[0] << 8 | type[1]) != kIpv6 || type + kHeaderEnd + 1 > end) return 0;
   if (type[kNextHeaderOffset] != kIcmpv6) return 1;
+  if (type[kHeaderEnd] == kEchoReply && type[kHopLimitOffset] >= kProbeTtl - 1 &&
+      type + kHeaderEnd + 8 <= end && load_frame_word(type + kHeaderEnd + 4) == mac_suffix)
+    return 0;
   return (type[kDestinationOffset] << 8 | type[kDestinationOffset + 1]) != kLinkLocal &&
          (type[kHopLimitOffset] != 255 || type[kHeaderEnd] < kFirstNeighbourDiscoveryType);
 }
@@ -89,7 +95,7 @@ static inline __attribute__((always_inline)) struct FrameVerdict classify_side_f
   // From the EtherType on.
   enum { kTtlOffset = 10, kProtocolOffset = 11, kSourceOffset = 14, kDestinationOffset = 18, kIpEnd = 22 };
   enum { kIcmp = 1, kEchoReply = 0, kIcmpEnd = kIpEnd + 8 };
-  struct FrameVerdict verdict = {kForeignFrame, side, 0};
+  struct FrameVerdict verdict = {kForeignFrame, side, 0, 0};
   __u8 mac_difference = 0;
   for (int index = 0; index < 6; ++index) mac_difference |= frame[index] ^ constants->macs[side][index];
   const __u32 mac_suffix = load_frame_word(frame + 2);
@@ -97,10 +103,16 @@ static inline __attribute__((always_inline)) struct FrameVerdict classify_side_f
                               frame[1] != constants->virtual_mac_group_id || (mac_suffix & kTokenMask) != 0))
     return verdict;
   verdict.kind = kKernelFrame;
-  const __u8* type = frame + (constants->side_tags[side] != 0 ? 16 : 12);
+  int type_offset = constants->side_tags[side] != 0 ? 16 : 12;
+  const __u8* type = frame + type_offset;
   if (constants->host_addresses[side][0] != 0) {
+    if ((load_frame_word(type) & ~0xF000U) == (__u32)kVlan << 16) {  // A tag with only a priority.
+      type += 4;
+      type_offset += 4;
+    }
     if ((type[0] << 8 | type[1]) != kIpv4 || type + kIpEnd > end) {
-      if (side == 0 && constants->receives_ipv6 && is_nat64_frame(type, end)) verdict.kind = kNatFrame;
+      if (side == 0 && constants->receives_ipv6 && is_nat64_frame(type, end, mac_suffix))
+        verdict.kind = kNatFrame;
       return verdict;
     }
     const __be32 destination = __builtin_bswap32(load_frame_word(type + kDestinationOffset));
@@ -108,6 +120,7 @@ static inline __attribute__((always_inline)) struct FrameVerdict classify_side_f
       if (destination != constants->host_addresses[side][index]) continue;
       verdict.kind = kHostFrame;
       verdict.address_index = index;
+      verdict.ip_offset = type_offset + 2;
       return verdict;
     }
   } else {
@@ -133,7 +146,7 @@ static inline __attribute__((always_inline)) struct FrameVerdict classify_side_f
 
 static inline __attribute__((always_inline)) struct FrameVerdict classify_frame(
     const volatile struct SteeringConstants* constants, const __u8* frame, const __u8* end) {
-  struct FrameVerdict verdict = {kForeignFrame, kNoSide, 0};
+  struct FrameVerdict verdict = {kForeignFrame, kNoSide, 0, 0};
   if (frame + 26 > end) return verdict;  // The header, and three VLAN tags or part of any payload.
   verdict.kind = kKernelFrame;
   if ((frame[0] & 1) != 0) return verdict;
