@@ -1,15 +1,8 @@
-# A traffic interface attracted the peers' packets
+# The first start took a minute if the peer network shared a traffic segment
 
-**Found by** an independent tester (a model), area `connectors`. Rank 2.
-
-**Symptom.** The peer interfaces had a subnet of their own in the outside segment's broadcast domain. With no fault, the group had no primary after 30 s.
-
-**Cause.** By default Linux answers ARP for any local address on any interface. The peers learned the outside interface's MAC address, whose packets go to the workers.
-
-**Fix.** A node or a gateway raises `arp_ignore` to 1 on both traffic interfaces at its start, and `ftnat-interfaces` sets it at each boot.
-
-**Tests.** `XdpPortTest.TheKernelAnswersNoArpForAnotherInterfacesAddress` and `traffic_interface_answers_peer_arp --wait`.
-
-**Cost.** The setting outlives the process.
-
-**Still open.** An entry that a peer learned before a machine's first start lasts until its refresh fails, which takes up to a minute by Linux's defaults. So the script is expected to fail without that option.
+- **Found by** a model, area: network (K43).
+- **Symptom.** The group was not protected after 30 s.
+- **Cause.** Before ftnat raised `arp_ignore`, the traffic interface had answered a peer's request for the peer address. That entry stayed, and the XDP program took the packets.
+- **Fix.** After raising it, a node or gateway sends a gratuitous ARP request for each address of its other interfaces.
+- **Test.** `test_a_first_start_corrects_the_peers_that_a_traffic_interface_has_answered`.
+- **Cost.** One broadcast for each address, at the first start.

@@ -1,5 +1,6 @@
 #include "node/xdp_port.h"
 
+#include "attach/address_announcement.h"
 #include "attach/routed/routed_attachment.h"
 #include "attach/segment/segment_attachment.h"
 #include "base/files.h"
@@ -178,10 +179,12 @@ port::TrafficPort open_xdp_port(const config::DatapathConfig& datapath, const na
   port::check_interface(interfaces[0], datapath.xdp, source->count_interface_queues(), nat.inside_mtu);
   port::check_interface(interfaces[1], datapath.xdp, source->count_interface_queues(), nat.outside_mtu);
   if (nat.nat64.is_enabled()) port::check_ipv6(interfaces[0].name);
+  bool has_answered_arp = false;
   for (const port::Interface& interface : interfaces) {
     port::disable_kernel_forwarding(interface.name);
-    port::restrict_kernel_arp(interface.name);
+    has_answered_arp |= port::restrict_kernel_arp(interface.name);
   }
+  if (has_answered_arp) attach::announce_other_addresses(interfaces);
   record_interfaces(datapath.xdp);
   const auto xdp_port = std::make_shared<XdpPort>(interfaces, datapath, nat, self, key, std::move(source));
   xdp_port->set_pool(AddressSet(nat.external_prefixes));

@@ -23,6 +23,13 @@ NeighbourTable::Lookup NeighbourTable::look_up(const port::NextHop& hop, Monoton
   return {.needs_request = unresolved_.size() < kMaxUnresolvedCount && unresolved_.emplace(hop, now).second};
 }
 
+std::optional<port::VlanTags> NeighbourTable::find_vlan(Ipv4Address address) const {
+  const auto end = entries_.upper_bound({address, {UINT32_MAX, UINT32_MAX}});
+  const auto newest = std::ranges::max_element(entries_.lower_bound({address}), end, {},
+                                               [](const auto& item) { return item.second.answer_time; });
+  return newest == end ? std::nullopt : std::optional(newest->first.tags);
+}
+
 void NeighbourTable::expire_first_requests(MonotonicNs now) {
   if (now < next_expiry_time_) return;
   next_expiry_time_ = now + kFirstReplyTimeoutNs / 5;

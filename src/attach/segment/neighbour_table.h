@@ -32,6 +32,8 @@ class NeighbourTable {
 
   // Marks the entry as used, and creates it if there is room.
   Lookup look_up(const port::NextHop& hop, MonotonicNs now);
+  // The VLAN in which `address` has answered last.
+  [[nodiscard]] std::optional<port::VlanTags> find_vlan(Ipv4Address address) const;
   // Records the sender of an ARP packet. Without `may_create`, only updates an entry that exists (RFC 826).
   void learn(const port::NextHop& hop, const port::MacAddress& mac, bool may_create, MonotonicNs now);
   // Makes room for further first requests. Call it every kFirstReplyTimeoutNs, or more often.

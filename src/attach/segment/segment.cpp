@@ -71,6 +71,7 @@ Segment::Segment(const port::Interface& interface, const port::XdpSettings& sett
       interface_(interface),
       settings_(settings),
       link_(settings_.segments.at(static_cast<std::size_t>(side))),
+      side_(side),
       routes_(std::make_shared<port::RouteTable>(list_static_routes(link_))),
       probe_address_(link_.get_probe_address(self)),
       link_local_address_{kFirstLinkLocalAddress + self},
@@ -87,6 +88,15 @@ std::optional<port::MacAddress> Segment::resolve_neighbour(const port::NextHop& 
   const NeighbourTable::Lookup result = neighbours_.look_up(hop, clock_.get_monotonic_ns());
   if (result.needs_request) send_arp_request(hop);
   return result.mac;
+}
+
+// Only for a subscriber: each VLAN's gateway has the same address, and may be another router.
+std::optional<port::VlanTags> Segment::find_other_vlan(const port::NextHop& hop) {
+  if (side_ != Side::kInside || hop.address == link_.gateway || settings_.vlans.size() == 1 ||
+      std::ranges::count(settings_.vlans, hop.tags) == 0)
+    return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  return neighbours_.find_vlan(hop.address);
 }
 
 void Segment::set_pool(const AddressSet& pool) {

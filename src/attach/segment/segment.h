@@ -35,8 +35,8 @@ struct SegmentEnvironment {
 };
 
 // As a task it reads the control socket and runs the timers. Any thread may call the other methods. Only
-// resolve_neighbour() and set_pool() take the lock, which the task holds while it announces up to 1,024
-// addresses.
+// the two lookups of a neighbour and set_pool() take the lock, which the task holds while it announces up to
+// 1,024 addresses.
 class Segment final : public Task, public port::NextHopResolver {
  public:
   Segment(const port::Interface& interface, const port::XdpSettings& settings, Side side, NodeIndex self,
@@ -47,6 +47,7 @@ class Segment final : public Task, public port::NextHopResolver {
 
   [[nodiscard]] std::shared_ptr<const port::RouteTable> get_routes() const override { return routes_; }
   std::optional<port::MacAddress> resolve_neighbour(const port::NextHop& hop) override;
+  std::optional<port::VlanTags> find_other_vlan(const port::NextHop& hop) override;
   [[nodiscard]] std::uint64_t get_version() const override { return neighbours_.get_version(); }
 
   [[nodiscard]] port::SourceMac& get_source_mac() override { return source_mac_; }
@@ -128,6 +129,7 @@ class Segment final : public Task, public port::NextHopResolver {
   const port::Interface interface_;
   const port::XdpSettings settings_;
   const port::SegmentSettings& link_;
+  const Side side_;
   const std::shared_ptr<const port::RouteTable> routes_;
   const std::optional<Ipv4Address> probe_address_;
   const Ipv4Address link_local_address_;

@@ -111,6 +111,13 @@ const MacAddress* EthernetQueue::find_ipv6_gateway(const Frame& frame, std::uint
   return entry == resolved->gateway_macs.end() ? nullptr : &entry->second;
 }
 
+void EthernetQueue::update_entry(NeighbourCache& cache, CacheEntry& entry, NextHop hop) {
+  entry = {hop, cache.resolver->resolve_neighbour(hop), cache.version};
+  if (entry.mac) return;
+  if (const std::optional<VlanTags> tags = cache.resolver->find_other_vlan(hop))
+    cache.other_vlans[hop] = *tags;
+}
+
 // It compares the fields one by one: a wider load would wait for the stores of find_path().
 [[gnu::always_inline]] inline bool EthernetQueue::set_destination(const Frame& frame, const NextHop& hop) {
   NeighbourCache& cache = caches_[static_cast<std::size_t>(frame.side)];
@@ -118,9 +125,23 @@ const MacAddress* EthernetQueue::find_ipv6_gateway(const Frame& frame, std::uint
       cache.entries[(hop.address.value + hop.tags[0] * 61 + hop.tags[1] * 251) % cache.entries.size()];
   if (entry.version != cache.version || entry.hop.address != hop.address ||
       entry.hop.tags[0] != hop.tags[0] || entry.hop.tags[1] != hop.tags[1]) [[unlikely]]
-    entry = {hop, cache.resolver->resolve_neighbour(hop), cache.version};
+    update_entry(cache, entry, hop);
   if (!entry.mac) return false;
   write_destination_mac(frame, *entry.mac);
+  return true;
+}
+
+bool EthernetQueue::move_to_other_vlan(Frame& frame, NextHop hop) {
+  const std::map<NextHop, VlanTags>& other_vlans = caches_[to_index(frame.side)].other_vlans;
+  const auto entry = other_vlans.find(hop);
+  if (entry == other_vlans.end()) return false;
+  const VlanTags tags = entry->second;
+  if (!set_destination(frame, {hop.address, tags})) return false;
+  while (find_ethernet_layout({frame.data, frame.length}).payload_offset > ETHER_HDR_LEN)
+    remove_vlan_tag(frame);
+  for (const std::uint32_t tag : {tags[1], tags[0]}) {
+    if (tag != 0) insert_vlan_tag(frame, tag);
+  }
   return true;
 }
 
@@ -142,6 +163,8 @@ std::size_t EthernetQueue::transmit(std::span<const Frame> frames, FenceToken to
     if (has_path) write_source_mac(frame, get_object_bytes(sources[to_index(frame.side)]).data());
     if (has_path && set_destination(frame, path.hop)) {
       if (!device_->enqueue(frame, path.flow_hash, expiry_ns)) refuse_frame(frame);
+    } else if (Frame moved_frame = frame; has_path && move_to_other_vlan(moved_frame, path.hop)) {
+      if (!device_->enqueue(moved_frame, path.flow_hash, expiry_ns)) refuse_frame(frame);
     } else if (has_path && waiting_frames_.size() < kMaxWaitingFrameCount) {
       waiting_frames_.push_back({frame, path, get_monotonic_ns() + kWaitTimeoutNs, latest_token_ns_});
     } else if (std::uint32_t flow_hash = 0; const MacAddress* mac = find_ipv6_gateway(frame, flow_hash)) {
@@ -173,6 +196,7 @@ void EthernetQueue::retry_waiting_frames() {
   for (NeighbourCache& cache : caches_) {
     const std::uint64_t version = cache.resolver->get_version();
     if (std::exchange(cache.version, version) == version) continue;
+    cache.other_vlans.clear();
     cache.routes = cache.resolver->get_routes();
     cache.ipv6_routes = cache.resolver->get_ipv6_routes();
     has_new_version = true;

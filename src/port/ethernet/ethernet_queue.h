@@ -1,5 +1,6 @@
 // One worker's queue on an Ethernet device of any kind. It gives each frame its next hop's MAC address as the
-// destination and a SourceMac as the source, and leaves the VLAN tags as they are.
+// destination and a SourceMac as the source, and leaves the VLAN tags as they are, unless the next hop is
+// known only in another VLAN.
 #pragma once
 
 #include "base/hash.h"
@@ -54,6 +55,7 @@ class EthernetQueue final : public PortQueue {
     std::uint64_t version = 0;
     std::shared_ptr<const RouteTable> routes;
     std::shared_ptr<const ResolvedRoutes<Ipv6Prefix>> ipv6_routes;
+    std::map<NextHop, VlanTags> other_vlans;  // Of unresolved entries of this version.
     std::array<CacheEntry, 4096> entries;
   };
   struct Path {
@@ -73,6 +75,9 @@ class EthernetQueue final : public PortQueue {
   const MacAddress* find_ipv6_gateway(const Frame& frame, std::uint32_t& flow_hash) const;
   // Returns false if `hop` is unresolved.
   bool set_destination(const Frame& frame, const NextHop& hop);
+  static void update_entry(NeighbourCache& cache, CacheEntry& entry, NextHop hop);
+  // Returns false, and changes nothing, unless `hop` is resolved in another VLAN.
+  bool move_to_other_vlan(Frame& frame, NextHop hop);
   void drop_frame(const Frame& frame);
   void retry_waiting_frames();
 

@@ -197,16 +197,19 @@ void disable_kernel_forwarding(const std::string& name) {
       operation);
 }
 
-void restrict_kernel_arp(const std::string& name) {
+bool restrict_kernel_arp(const std::string& name) {
   constexpr unsigned kArpIgnoreId = 19;  // IPV4_DEVCONF_ARP_IGNORE.
   const NetlinkPointer<rtnl_link> link = find_link(0, name);
   std::uint32_t mode = 0;
   rtnl_link_inet_get_conf(link.get(), kArpIgnoreId, &mode);
-  if (mode != 0) return;
+  if (mode != 0) return false;
   const NetlinkPointer<rtnl_link> change(rtnl_link_alloc());
   if (rtnl_link_inet_set_conf(change.get(), kArpIgnoreId, 1) < 0 ||
-      rtnl_link_change(open_netlink_socket().get(), link.get(), change.get(), 0) < 0)
+      rtnl_link_change(open_netlink_socket().get(), link.get(), change.get(), 0) < 0) {
     log_warning("cannot set net.ipv4.conf.{}.arp_ignore to 1", name);
+    return false;
+  }
+  return true;
 }
 
 void check_control_queue(const Device& device) {

@@ -52,8 +52,9 @@ void check_ipv6(const std::string& name);
 void disable_kernel_forwarding(const std::string& name);
 
 // Sets net.ipv4.conf.NAME.arp_ignore to 1 if it is 0. Otherwise the kernel answers there for the addresses of
-// other interfaces, whose packets would then go to the workers. Logs a failure.
-void restrict_kernel_arp(const std::string& name);
+// other interfaces, whose packets would then go to the workers. Logs a failure. Returns whether it has
+// changed the setting.
+bool restrict_kernel_arp(const std::string& name);
 
 // Throws InputError unless the device's RSS table keeps flows off its last queue, which is to have no socket.
 void check_control_queue(const Device& device);
