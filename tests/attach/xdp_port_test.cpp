@@ -1011,11 +1011,10 @@ TEST_F(FloodedFrameTest, ExpectedFailureWithoutThatFilterAPausedNodeGetsItToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receiver_count, 1), "receiver_count");
 }
 
-TEST_F(XdpPortTest, TheFilterKeepsAVirtualMacThatAnotherGroupOrAnOlderReleaseAnnounces) {
-  Host node("a-out");
-  Host other_node("b-out");
-  const auto announce = [&](Host& host, std::optional<std::uint32_t> group_address,
-                            port::VlanTags tags = {}) {
+class VirtualMacOwnerTest : public XdpPortTest {
+ protected:
+  // Without a group_address, as release 0.5.0 does.
+  static void announce(Host& host, std::optional<std::uint32_t> group_address, port::VlanTags tags = {}) {
     VirtualMacAnnouncement announcement{};
     if (group_address) {
       announcement = {{kProbeVersion, kVirtualMacAnnouncement, kGroupId}, {*group_address, *group_address}};
@@ -1023,14 +1022,43 @@ TEST_F(XdpPortTest, TheFilterKeepsAVirtualMacThatAnotherGroupOrAnOlderReleaseAnn
     }
     host.socket.send(build_control_frame({kBroadcastMac, kVirtualMac, tags, kEtherTypeProbe},
                                          get_object_bytes(announcement)));
-  };
-  const auto is_addressed_to = [&](Host& host, const port::MacAddress& mac) {
-    return poll_until([&] {
-      server->send_ip(kVirtualMac, kOnLinkPoolAddress, 1);
-      const auto frame = host.receive_ip(10);
-      return frame && frame->header.destination == mac;
-    });
-  };
+  }
+  // The timeout is shorter than an announcement's lifetime.
+  bool is_addressed_to(Host& host, const port::MacAddress& mac) {
+    return poll_until(
+        [&] {
+          server->send_ip(kVirtualMac, kOnLinkPoolAddress, 1);
+          const auto frame = host.receive_ip(10);
+          return frame && frame->header.destination == mac;
+        },
+        kTimeoutMs);
+  }
+};
+
+TEST_F(VirtualMacOwnerTest, AnAnnouncementThatTheSwitchDropsMovesNoFrame) {
+  Host node("a-out");
+  Host other_node("b-out");
+  attach_switch_filter(kGroupId, {"to-a-out", "to-b-out", "to-host-out"});
+  announce(node, 1);
+  run_shell("ip link set to-b-out nomaster");
+  announce(other_node, 1);
+  EXPECT_TRUE(is_addressed_to(node, node.interface.mac));
+}
+
+TEST_F(VirtualMacOwnerTest, APortWithAFilterOfItsOwnTakesTheFramesOver) {
+  Host node("a-out");
+  Host other_node("b-out");
+  attach_switch_filter(kGroupId, {"to-a-out", "to-b-out", "to-host-out"});
+  attach_switch_filter(kGroupId, {"to-b-out"});
+  announce(node, 1);
+  EXPECT_TRUE(is_addressed_to(node, node.interface.mac));
+  announce(other_node, 1);
+  EXPECT_TRUE(is_addressed_to(other_node, other_node.interface.mac));
+}
+
+TEST_F(VirtualMacOwnerTest, TheFilterKeepsAVirtualMacThatAnotherGroupOrAnOlderReleaseAnnounces) {
+  Host node("a-out");
+  Host other_node("b-out");
   node.socket.enable_promiscuous_mode();
   node.socket.accept_destination(kVirtualMac);
   for (const std::optional<std::uint32_t> other_address :

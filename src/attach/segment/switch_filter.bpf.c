@@ -1,7 +1,8 @@
 // The fence (P6), on the ingress hook of each switch port that faces a node. A frame whose token is older
 // than the read lease is dropped before the switch learns from it. wire_format.h describes the frames.
 //
-// On the ports that face a router, it also chooses the one node that gets a frame for a virtual MAC.
+// On the ports that face a router, it also chooses the one node that gets a frame for a virtual MAC. It learns
+// that owner on the same port's egress hook: only an announcement that the switch forwards there may move traffic.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 #include <linux/pkt_cls.h>
@@ -38,10 +39,17 @@ struct VirtualMacOwner {
   // has announced it has not named itself.
   volatile __u64 conflict_end_ns;
 };
-struct VirtualMacOwner owners[1 << (32 - kTokenBits)];  // By claim.
 
-static __always_inline struct VirtualMacOwner* get_owner(const struct TokenMac* virtual_mac) {
-  return &owners[(((const __u8*)virtual_mac)[2] >> (kTokenBits - 24)) & 3];
+// By the port's interface index and the claim.
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(max_entries, 4096 << (32 - kTokenBits));
+  __type(key, __u64);
+  __type(value, struct VirtualMacOwner);
+} owners SEC(".maps");
+
+static __always_inline __u64 get_owner_key(const struct __sk_buff* frame, const struct TokenMac* virtual_mac) {
+  return (__u64)frame->ifindex << 8 | ((const __u8*)virtual_mac)[2] >> (kTokenBits - 24);
 }
 
 // The kernel has removed the outer VLAN tag.
@@ -56,7 +64,11 @@ static __always_inline void record_announcement(struct __sk_buff* frame, const s
   if (type != bpf_htons(kEtherTypeProbe) ||
       bpf_skb_load_bytes(frame, offset, &announcement, sizeof announcement) < 0)
     return;
-  struct VirtualMacOwner* owner = get_owner((const struct TokenMac*)header->h_source);
+  const __u64 key = get_owner_key(frame, (const struct TokenMac*)header->h_source);
+  const struct VirtualMacOwner expired_owner = {};
+  bpf_map_update_elem(&owners, &key, &expired_owner, BPF_NOEXIST);
+  struct VirtualMacOwner* owner = bpf_map_lookup_elem(&owners, &key);
+  if (!owner) return;
   const __u64 now_ns = bpf_ktime_get_ns();
   const __u64 group_addresses = (__u64)announcement.group_addresses[0] << 32 | announcement.group_addresses[1];
   if (announcement.header.operation != kVirtualMacAnnouncement ||
@@ -70,9 +82,10 @@ static __always_inline void record_announcement(struct __sk_buff* frame, const s
 }
 
 static __always_inline int address_to_owner(struct __sk_buff* frame, const struct TokenMac* destination) {
-  const struct VirtualMacOwner* owner = get_owner(destination);
+  const __u64 key = get_owner_key(frame, destination);
+  const struct VirtualMacOwner* owner = bpf_map_lookup_elem(&owners, &key);
   const __u64 now_ns = bpf_ktime_get_ns();
-  if (now_ns >= owner->expiry_ns) return TC_ACT_UNSPEC;
+  if (!owner || now_ns >= owner->expiry_ns) return TC_ACT_UNSPEC;
   const __u64 mac = owner->mac;
   if (now_ns < owner->conflict_end_ns) return TC_ACT_UNSPEC;
   return bpf_skb_store_bytes(frame, 0, &mac, ETH_ALEN, 0) < 0 ? TC_ACT_SHOT : TC_ACT_UNSPEC;
@@ -124,8 +137,6 @@ int filter_frame(struct __sk_buff* frame) {
   if (bpf_skb_load_bytes(frame, 0, &header, sizeof header) < 0) return TC_ACT_UNSPEC;
   struct TokenMac* source = (struct TokenMac*)header.h_source;
   const struct TokenMac* destination = (const struct TokenMac*)header.h_dest;
-  // From a node that has no token yet.
-  if (source->marker == kVirtualMacMarker && source->group_id == group_id) record_announcement(frame, &header);
   if ((source->marker != kTokenMacMarker && source->marker != kVirtualTokenMacMarker) ||
       source->group_id != group_id) {
     if (destination->marker == kVirtualMacMarker && destination->group_id == group_id &&
@@ -136,9 +147,17 @@ int filter_frame(struct __sk_buff* frame) {
   const __u32 age_ticks = (get_current_tick() - bpf_ntohl(source->node_and_token)) & kTokenMask;
   if (age_ticks >= kTokenLifetimeTicks) return TC_ACT_SHOT;
   source->node_and_token &= ~bpf_htonl(kTokenMask);
-  if (source->marker == kVirtualTokenMacMarker) {
-    source->marker = kVirtualMacMarker;
-    record_announcement(frame, &header);
-  }
+  if (source->marker == kVirtualTokenMacMarker) source->marker = kVirtualMacMarker;
   return bpf_skb_store_bytes(frame, ETH_ALEN, source, ETH_ALEN, 0) < 0 ? TC_ACT_SHOT : TC_ACT_UNSPEC;
+}
+
+// On the egress hook. The filter of the node's port has restored the source address.
+SEC("tc")
+int learn_owner(struct __sk_buff* frame) {
+  struct ethhdr header;
+  const struct TokenMac* source = (const struct TokenMac*)header.h_source;
+  if (bpf_skb_load_bytes(frame, 0, &header, sizeof header) == 0 && source->marker == kVirtualMacMarker &&
+      source->group_id == group_id)
+    record_announcement(frame, &header);
+  return TC_ACT_UNSPEC;
 }

@@ -42,19 +42,29 @@ void attach_switch_filter(std::uint8_t group_id, const std::vector<std::string>&
     const int result = bpf_tc_hook_create(&hooks[index]);
     libbpf_set_print(print_function);
     if (result != -EEXIST) check_system_call(result, "adding a clsact qdisc to " + interfaces[index]);
-    bpf_tc_opts filter = identify_filter(group_id);
-    filter.prog_fd = bpf_program__fd(program.get());
-    filter.flags = BPF_TC_F_REPLACE;
-    check_system_call(bpf_tc_attach(&hooks[index], &filter), "attaching the filter to " + interfaces[index]);
+    for (const auto& [point, name] :
+         {std::pair(BPF_TC_EGRESS, "learn_owner"), {BPF_TC_INGRESS, "filter_frame"}}) {
+      hooks[index].attach_point = point;
+      bpf_tc_opts filter = identify_filter(group_id);
+      filter.prog_fd = program.get_program_descriptor(name);
+      filter.flags = BPF_TC_F_REPLACE;
+      check_system_call(bpf_tc_attach(&hooks[index], &filter),
+                        "attaching the filter to " + interfaces[index]);
+    }
   }
 }
 
 void detach_switch_filter(std::uint8_t group_id, const std::vector<std::string>& interfaces) {
-  const std::vector<bpf_tc_hook> hooks = find_hooks(interfaces);
+  std::vector<bpf_tc_hook> hooks = find_hooks(interfaces);
   const bpf_tc_opts filter = identify_filter(group_id);
   for (std::size_t index = 0; index < hooks.size(); ++index) {
     check_system_call(bpf_tc_detach(&hooks[index], &filter),
                       fmt::format("detaching the filter of group {} from {}", group_id, interfaces[index]));
+    // The filter of release 0.5.0 has no such part, and alone it changes no frame.
+    hooks[index].attach_point = BPF_TC_EGRESS;
+    const libbpf_print_fn_t print_function = libbpf_set_print(nullptr);
+    bpf_tc_detach(&hooks[index], &filter);
+    libbpf_set_print(print_function);
   }
 }
 

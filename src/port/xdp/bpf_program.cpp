@@ -27,6 +27,10 @@ BpfProgram::BpfProgram(Bytes file, Bytes constants, std::uint32_t load_flags)
 
 bpf_program* BpfProgram::get() const { return bpf_object__next_program(object_.get(), nullptr); }
 
+int BpfProgram::get_program_descriptor(const char* name) const {
+  return bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name));
+}
+
 int BpfProgram::get_map_descriptor(const char* name) const {
   return bpf_object__find_map_fd_by_name(object_.get(), name);
 }

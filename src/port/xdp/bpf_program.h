@@ -23,6 +23,8 @@ class BpfProgram {
   BpfProgram(Bytes file, Bytes constants, std::uint32_t load_flags = 0);
 
   [[nodiscard]] bpf_program* get() const;
+  // For an object with several programs.
+  [[nodiscard]] int get_program_descriptor(const char* name) const;
   [[nodiscard]] int get_map_descriptor(const char* name) const;
 
  private:
