@@ -132,8 +132,8 @@ def test_a_large_pools_packets_avoid_a_dead_node_while_its_routes_stay(routed_ne
         for router in ROUTERS["outside"]:
             gateway = get_link_address(name, "outside", name)
             network.configure(router, f"route replace {inbound.destination[0]} via {gateway}")
-            wait_until(lambda: f"node-{name}" in network.run(router, "nft list map ip ftnat_fence member_ids"),
-                       "member ID")
+            command = "nft list map ip ftnat_fence member_ids"
+            wait_until(lambda: f"node-{name}" in network.run(router, command), "member ID")
         group.processes[name].kill()
         group.processes[name].wait()
         inbound.deliver_payload(name.encode())
