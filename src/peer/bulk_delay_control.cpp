@@ -7,14 +7,23 @@ namespace ftnat::peer {
 namespace {
 
 constexpr MonotonicNs kMinTargetDelayNs = 2 * kMillisecondNs;
-constexpr int kTargetDelayDivisor = 8;  // Of the base, since a longer path also varies more.
-constexpr MonotonicNs kMinControlIntervalNs = 5 * kMillisecondNs;
-// TCP's smoothed round trip shows a new window after about so many round trips.
-constexpr int kControlRoundTripCount = 3;
-// At the least scale, after which the round trip shows none of an earlier, larger window's queue.
-constexpr MonotonicNs kMinDrainNs = 100 * kMillisecondNs;
-constexpr int kDrainRoundTripCount = 12;
+constexpr int kTargetDelayDivisor = 8;                  // Of the base, since a longer path also varies more.
 constexpr MonotonicNs kControlResetNs = 5 * kSecondNs;  // Longer than a cold standby's default interval.
+
+// Each of these lasts for so many round trips, and at least so long.
+struct ControlPeriod {
+  int round_trip_count = 0;
+  MonotonicNs min_ns = 0;
+
+  [[nodiscard]] MonotonicNs compute_duration_ns(MonotonicNs round_trip_ns) const {
+    return std::max(min_ns, round_trip_count * round_trip_ns);
+  }
+};
+// TCP's smoothed round trip shows a new window after about this one.
+constexpr ControlPeriod kControlInterval{3, 5 * kMillisecondNs};
+constexpr ControlPeriod kProbeDrain{8, 30 * kMillisecondNs};
+constexpr ControlPeriod kProbeMeasurement{6, 80 * kMillisecondNs};
+constexpr ControlPeriod kProbeInterval{100, kSecondNs};
 
 }  // namespace
 
@@ -25,23 +34,36 @@ double BulkDelayControl::record_round_trip(MonotonicNs round_trip_ns, MonotonicN
       !last_ns || now_ns - *last_ns >= kControlResetNs) {
     scale_ = kMinScale;
     is_starting_ = true;
+    probe_.reset();
     base_ns_ = least_ns_ = round_trip_ns;
-    interval_start_ns_ = min_scale_start_ns_ = now_ns;
+    interval_start_ns_ = last_probe_ns_ = now_ns;
   }
   least_ns_ = std::min(least_ns_, round_trip_ns);
-  if (now_ns - interval_start_ns_ < std::max(kMinControlIntervalNs, kControlRoundTripCount * least_ns_))
-    return scale_;
-  if (scale_ > kMinScale) min_scale_start_ns_ = now_ns;
-  const bool has_drained =
-      now_ns - min_scale_start_ns_ >= std::max(kMinDrainNs, kDrainRoundTripCount * least_ns_);
-  base_ns_ = has_drained ? least_ns_ : std::min(base_ns_, least_ns_);
+  if (now_ns - interval_start_ns_ >= kControlInterval.compute_duration_ns(least_ns_)) {
+    interval_start_ns_ = now_ns;
+    const MonotonicNs least_ns = std::exchange(least_ns_, round_trip_ns);
+    probe_ ? advance_probe(*probe_, least_ns, now_ns) : adjust_scale(least_ns, now_ns);
+  }
+  return probe_ ? kMinScale : scale_;
+}
+
+void BulkDelayControl::advance_probe(Probe& probe, MonotonicNs round_trip_ns, MonotonicNs now_ns) {
+  if (now_ns < probe.drain_end_ns) return;
+  base_ns_ = probe.end_ns ? std::max(base_ns_, round_trip_ns) : round_trip_ns;
+  if (!probe.end_ns) probe.end_ns = now_ns + kProbeMeasurement.compute_duration_ns(round_trip_ns);
+  if (now_ns < *probe.end_ns) return;
+  probe_.reset();
+  last_probe_ns_ = now_ns;
+}
+
+void BulkDelayControl::adjust_scale(MonotonicNs round_trip_ns, MonotonicNs now_ns) {
   const MonotonicNs target_ns = std::max(kMinTargetDelayNs, base_ns_ / kTargetDelayDivisor);
-  is_starting_ &= least_ns_ - base_ns_ < target_ns / 2;
-  const double ratio = convert_to_s(base_ns_ + target_ns) / convert_to_s(least_ns_);
+  const bool is_at_limit = scale_ == kMinScale && round_trip_ns > base_ns_ + target_ns;
+  is_starting_ &= round_trip_ns - base_ns_ < target_ns / 2;
+  const double ratio = convert_to_s(base_ns_ + target_ns) / convert_to_s(round_trip_ns);
   scale_ = std::clamp(scale_ * (is_starting_ ? 2 : std::clamp(ratio, 0.5, 1.125)), kMinScale, 1.0);
-  interval_start_ns_ = now_ns;
-  least_ns_ = round_trip_ns;
-  return scale_;
+  if (is_at_limit || (scale_ < 1 && now_ns - last_probe_ns_ >= kProbeInterval.compute_duration_ns(base_ns_)))
+    probe_ = Probe{now_ns + kProbeDrain.compute_duration_ns(round_trip_ns)};
 }
 
 }  // namespace ftnat::peer
