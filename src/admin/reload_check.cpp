@@ -158,6 +158,8 @@ void ReloadCheck::check_requirements(const nlohmann::json& request) const {
   for (const auto& [side, mtu] : find_raised_mtus(request)) {
     if (const std::uint16_t max_mtu = node_.get_port().get_max_mtus()[to_index(side)];
         running.datapath.port == config::PortKind::kTunnel && max_mtu < mtu) {
+      if (max_mtu == 0)
+        throw InputError("a gateway has not answered since this node's start, so no MTU can be raised yet");
       throw InputError(fmt::format("a gateway's {0} interface has MTU {1}, and nat.{0}_mtu needs {2} or more",
                                    side == Side::kInside ? "inside" : "outside", max_mtu, mtu));
     }

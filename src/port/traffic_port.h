@@ -45,6 +45,7 @@ struct TrafficPort {
   // process must restart, because an interface has changed.
   std::function<void()> refresh_port = [] {};
   // Any thread calls these three. The MTUs of the port's interfaces, or the least of its gateways'.
+  // Zeroes until each gateway has answered once.
   std::function<SideMtus()> get_max_mtus = [] { return kUnlimitedMtus; };
   // Whether fewer than two gateways could forward although there are several, or the only one cannot.
   std::function<bool()> lacks_gateway = [] { return false; };

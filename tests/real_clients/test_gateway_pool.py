@@ -59,6 +59,23 @@ def test_a_reload_refuses_an_mtu_that_a_gateway_could_not_start_with(network: Ne
         group.reload_config("1600", "1601")
 
 
+def test_a_node_raises_no_mtu_until_each_gateway_has_answered(network: Network) -> None:
+    for name in ("gateway", "spare"):
+        network.configure(name, "link set inside mtu 1600")
+    group = Group(network, GroupOptions(gateway_count=2))
+    group.crash_gateway("spare")
+    group.processes["b"].terminate()
+    group.processes["b"].wait()
+    group.start_node("b")
+    for name in NODE_NAMES:
+        group.wait_for_reason(name, "a gateway")
+    primary = group.wait_for_primary()
+    wait_until(lambda: all(peer["is_caught_up"] for peer in group.wait_for_status(primary)["peers"]),
+               "catch-up")
+    with pytest.raises(RuntimeError, match="a gateway has not answered"):
+        group.reload_config("[nat]", "[nat]\ninside_mtu = 1600")
+
+
 def test_a_group_is_not_protected_while_its_standby_gateway_could_not_forward(network: Network) -> None:
     group = Group(network, GroupOptions(gateway_count=2))
     network.configure("switch", "link set spare-inside down")

@@ -42,7 +42,6 @@ GatewayClient::GatewayClient(const TunnelOptions& options, std::size_t gateway_i
       judge_(describe_tunnel),
       dialer_(options, self, address_, create_parameters()) {
   outside_subnet_.set({{}, 32});
-  max_mtus_.set(kUnlimitedMtus);
 }
 
 void GatewayClient::send_heartbeat(const SteeringHeartbeat& heartbeat, OtherGateways others,
