@@ -32,9 +32,9 @@ Meanwhile the agent keeps reporting the member, so the ledger keeps the addresse
 Refusing a connection while inherited blocks are free would leave over half the subscribers of a pool that was 70% full without service for two minutes, so those blocks are the last resort.
 Taking one as soon as no other block is free is not enough: the idle reserver makes spares of the other blocks within seconds, so the spares have to give way first.
 
-## Not done
+## The next shard
 
-The shard that gets a removed shard's address does not know its blocks, and the ledger does not delay the grant. That needs a time in the ledger, and would delay each re-added shard by `port_block_quarantine`.
+The shard that gets a removed shard's address does not know its blocks. At first the ledger did not delay the grant; [now it does](bugs/removed-shard-ports-skip-quarantine.md).
 
 Tests: `BlockHandover.*`, `FleetShardRemoval.*`, `FleetAgentTest.ARestoredAddressOfAnotherShardIsReleasedAtOnce` and `OperationsSyslog.AGroupGivesUpItsAddressesWithAReleaseOfEveryHolding`.
 

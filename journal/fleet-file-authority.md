@@ -30,4 +30,5 @@ None was built, so they have no figures.
 Machines that have neither a copy nor a current file, and are a majority of that file, begin a new fleet in an emptied etcd. Nothing that they can read differs from a first start:
 their disks and etcd are empty, and their file need not name any machine of the running fleet. An agent is a function of those inputs, so it either begins a fleet in both cases or in neither.
 Neither would mean that every new fleet needs an `apply`, as a group needs `--bootstrap`. That would close the case, but the released manual starts a fleet with its agents alone, so it was not built.
-`OutdatedFileTest.ExpectedFailureRemovedMachinesWithErasedDisksStartTheShardAgain` shows it.
+Asking the hosts of the file does not help either: it names only machines that were erased too. A delay only moves the race.
+So it is a limit in the manual, like `--bootstrap` after the loss of three disks. `OutdatedFileTest.RemovedMachinesWithErasedDisksBeginANewFleetOnlyIfNoCopyArrivesFirst` shows it, and that one earlier agent with a copy prevents it.

@@ -198,6 +198,16 @@ void TomlDocument::check_keys() const {
   root_.check_required_keys();
 }
 
+std::string TomlDocument::check_keys_of_later_release() const {
+  root_.check_required_keys();
+  try {
+    root_.check_unknown_keys();
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return "";
+}
+
 void TomlDocument::reject(const std::string& key_path, const std::string& problem) const {
   throw InputError(locate_problem(key_path, problem));
 }

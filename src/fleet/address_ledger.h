@@ -7,6 +7,9 @@
 //   3. The file has it in south. The controller adds a claim, and a majority of the machines store it.
 //   4. The controller grants the claim. South's agents add the prefix to the pool.
 //
+// A removed shard releases its ports at once. So its claim gives way to a *resting* one, of no shard, which
+// holds the addresses for a port block's quarantine.
+//
 // A ledger only grows in one direction, so any two can be merged, and each agent merges what etcd holds into
 // its copy on disk. Two majorities share a machine, so a second claim cannot be granted without the first in
 // the same ledger, whatever etcd has forgotten.
@@ -46,6 +49,7 @@ struct AddressClaim {
   AddressSet held;          // No other group is granted these. Only shrinks.
   AddressSet usable;        // The part of `held` that may be active once granted. Only shrinks.
 
+  [[nodiscard]] bool is_resting() const { return shard.empty(); }
   [[nodiscard]] bool is_of_group(const std::string& name, GroupId id) const {
     return shard == name && group_id == id;
   }

@@ -151,8 +151,14 @@ class LedgerView {
 class AddressPlanner {
  public:
   AddressPlanner(const Fleet& fleet, const FleetState& state,
-                 const std::function<LedgerEntryId()>& generate_id)
-      : fleet_(fleet), state_(state), generate_id_(generate_id), view_(state), next_(state.ledger) {}
+                 const std::function<LedgerEntryId()>& generate_id,
+                 const std::set<LedgerEntryId>& rested_claims)
+      : fleet_(fleet),
+        state_(state),
+        generate_id_(generate_id),
+        rested_claims_(rested_claims),
+        view_(state),
+        next_(state.ledger) {}
 
   AddressLedger plan() {
     update_voter_sets();
@@ -161,11 +167,17 @@ class AddressPlanner {
       return next_;
     }
     for (const auto& [id, claim] : state_.ledger.claims) {
+      if (claim.is_resting()) {
+        if (rested_claims_.contains(id)) next_.close_entry(id);
+        continue;
+      }
       AddressClaim& next_claim = next_.claims.at(id);
       revoke_addresses(next_claim);
       grant_claim(next_claim);
       next_claim.held = claim.held - find_released_addresses(claim);
-      if (next_claim.held.is_empty()) next_.close_entry(id);
+      if (!next_claim.held.is_empty()) continue;
+      next_.close_entry(id);
+      if (must_rest(claim)) next_.claims[generate_id_()] = {.held = claim.held};
     }
     for (const auto& [name, shard] : state_.placement.shards) {
       if (!fleet_.shards.contains(name)) continue;
@@ -188,12 +200,23 @@ class AddressPlanner {
     }
     // A removed group may still run on a removed machine.
     const bool is_group_stopping = std::ranges::any_of(state_.ledger.claims, [&](const auto& entry) {
-      return !view_.is_placed(entry.second) || !fleet_.shards.contains(entry.second.shard);
+      return !entry.second.is_resting() && is_of_removed_group(entry.second);
     });
     if (!view_.has_majority() || is_group_stopping) return;
     for (const auto& [id, voters] : voter_sets) {
       if (id != current->first) next_.close_entry(id);
     }
+  }
+
+  [[nodiscard]] bool is_of_removed_group(const AddressClaim& claim) const {
+    return !view_.is_placed(claim) || !fleet_.shards.contains(claim.shard);
+  }
+
+  // An agent of release 0.5.0 would enter a resting claim in the ShardCatalog.
+  [[nodiscard]] bool must_rest(const AddressClaim& claim) const {
+    return claim.is_granted && is_of_removed_group(claim) && get_rest_duration_ns(fleet_) != 0 &&
+           std::ranges::none_of(state_.releases,
+                                [](const auto& entry) { return entry.second.newest_level == 0; });
   }
 
   AddressClaim& add_claim(const std::string& shard, const AddressSet& addresses) {
@@ -223,7 +246,7 @@ class AddressPlanner {
   }
 
   void revoke_addresses(AddressClaim& claim) const {
-    if (!view_.is_placed(claim) || !fleet_.shards.contains(claim.shard)) {
+    if (is_of_removed_group(claim)) {
       claim.usable = {};
       return;
     }
@@ -279,6 +302,7 @@ class AddressPlanner {
   const Fleet& fleet_;
   const FleetState& state_;
   const std::function<LedgerEntryId()>& generate_id_;
+  const std::set<LedgerEntryId>& rested_claims_;
   const LedgerView view_;
   AddressLedger next_;
   std::size_t new_claim_bytes_ = 0;
@@ -307,6 +331,7 @@ std::string explain_wait(const FleetState& state, const LedgerView& view, const 
   if (!conflict && view.has_majority() && !view.has_space_for(get_claim_bytes(shard, missing)))
     return "the ledger has space for it; `ftnat fleet check` gives the limit";
   if (!conflict) return "a majority of the machines has stored its claim" + describe_missing_voters(view);
+  if (conflict->is_resting()) return "the ports of its removed shard have rested for port_block_quarantine";
   if (view.is_placed(*conflict)) return fmt::format("shard {} has retired it", conflict->shard);
   return fmt::format("the removed shard {} has stopped on every machine{}", conflict->shard,
                      describe_missing_voters(view));
@@ -314,9 +339,17 @@ std::string explain_wait(const FleetState& state, const LedgerView& view, const 
 
 }  // namespace
 
+MonotonicNs get_rest_duration_ns(const Fleet& fleet) {
+  std::uint32_t duration_ms = fleet.shards.empty() ? nat::Timeouts().port_block_quarantine_ms : 0;
+  for (const auto& [name, shard] : fleet.shards)
+    duration_ms = std::max(duration_ms, shard.config.nat.timeouts.port_block_quarantine_ms);
+  return convert_ms_to_ns(duration_ms);
+}
+
 AddressLedger plan_addresses(const Fleet& fleet, const FleetState& state,
-                             const std::function<LedgerEntryId()>& generate_id) {
-  return AddressPlanner(fleet, state, generate_id).plan();
+                             const std::function<LedgerEntryId()>& generate_id,
+                             const std::set<LedgerEntryId>& rested_claims) {
+  return AddressPlanner(fleet, state, generate_id, rested_claims).plan();
 }
 
 std::set<std::string> find_blocked_shards(const Fleet& fleet, const FleetState& state) {

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "base/errors.h"
+#include "config/host_check.h"
 
 namespace ftnat::fleet {
 
@@ -21,8 +21,12 @@ std::size_t get_shard_capacity(const std::map<std::string, std::size_t>& free_sl
 }
 
 SlotAllocator::SlotAllocator(const Fleet& fleet, Placement& placement,
-                             const std::set<std::string>& available_machines)
-    : fleet_(fleet), placement_(placement), available_machines_(available_machines) {
+                             const std::set<std::string>& available_machines,
+                             const std::map<std::string, std::uint64_t>& memory_bytes)
+    : fleet_(fleet),
+      placement_(placement),
+      available_machines_(available_machines),
+      memory_bytes_(memory_bytes) {
   for (const auto& [name, machine] : fleet.machines) used_slots_[name] = {};
   for (const auto& [name, shard] : placement.shards) {
     for (const MemberPlacement& member : shard.list_slot_owners())
@@ -31,28 +35,54 @@ SlotAllocator::SlotAllocator(const Fleet& fleet, Placement& placement,
 }
 
 void SlotAllocator::add_shards(std::span<const std::string> shards) {
-  std::size_t remaining_count = std::min(shards.size(), get_shard_capacity(get_free_slots_by_domain()));
-  for (const std::string& shard : shards.first(remaining_count)) {
-    --remaining_count;
-    std::vector<std::string> machines;
-    while (machines.size() < kGroupSize) {
-      const std::vector<std::string> candidates = rank_machines(machines);
-      machines.emplace_back();
-      const bool is_found = std::ranges::any_of(candidates, [&](const std::string& candidate) {
-        machines.back() = candidate;
-        return leaves_capacity(machines, remaining_count);
-      });
-      FTNAT_ASSERT(is_found);
-    }
+  for (std::size_t position = 0; position < shards.size(); ++position) {
+    const std::size_t count =
+        std::min(shards.size() - position, get_shard_capacity(get_free_slots_by_domain()));
+    if (count == 0) return;
+    const std::string& shard = shards[position];
+    const std::vector<std::string> machines = choose_machines(shard, count - 1);
+    if (machines.size() < kGroupSize) continue;
     for (NodeIndex index = 0; index < kGroupSize; ++index) replace_member(shard, index, machines[index]);
     placement_.shards.at(shard).awaits_bootstrap = true;
   }
 }
 
+// Fewer than three if the machines with free slots lack the memory. Only such a lack leaves too few slots for
+// later_count more shards.
+std::vector<std::string> SlotAllocator::choose_machines(const std::string& shard,
+                                                        std::size_t later_count) const {
+  std::vector<std::string> machines;
+  while (machines.size() < kGroupSize) {
+    const std::vector<std::string> candidates = rank_machines(shard, machines);
+    if (candidates.empty()) break;
+    machines.emplace_back();
+    const bool is_found = std::ranges::any_of(candidates, [&](const std::string& candidate) {
+      machines.back() = candidate;
+      return leaves_capacity(machines, later_count);
+    });
+    if (!is_found) machines.back() = candidates.front();
+  }
+  return machines;
+}
+
+std::size_t SlotAllocator::estimate_member_bytes(const std::string& shard) const {
+  const auto [entry, is_new] = member_bytes_.try_emplace(shard);
+  if (is_new) entry->second = config::estimate_memory_bytes(fleet_.shards.at(shard).config);
+  return entry->second;
+}
+
+bool SlotAllocator::has_memory_for(const std::string& machine, const std::string& shard) const {
+  const auto memory = memory_bytes_.find(machine);
+  if (memory == memory_bytes_.end()) return true;
+  std::size_t required_bytes = estimate_member_bytes(shard);
+  for (const auto& [slot, other] : used_slots_.at(machine)) required_bytes += estimate_member_bytes(other);
+  return required_bytes <= memory->second;
+}
+
 std::vector<std::string> SlotAllocator::find_replacements(const std::string& shard, NodeIndex index) const {
   const auto& members = placement_.shards.at(shard).members;
-  std::vector<std::string> machines =
-      rank_machines({members[(index + 1) % kGroupSize].machine, members[(index + 2) % kGroupSize].machine});
+  std::vector<std::string> machines = rank_machines(
+      shard, {members[(index + 1) % kGroupSize].machine, members[(index + 2) % kGroupSize].machine});
   std::erase(machines, members[index].machine);
   return machines;
 }
@@ -79,21 +109,23 @@ std::size_t SlotAllocator::get_member_count(const std::string& machine) const {
   return used_slots_.at(machine).size();
 }
 
-// The machines with a free slot outside the failure domains of peer_machines, best first.
-std::vector<std::string> SlotAllocator::rank_machines(const std::vector<std::string>& peer_machines) const {
+// The machines with a free slot and memory for `shard`, outside the failure domains of peer_machines, best
+// first.
+std::vector<std::string> SlotAllocator::rank_machines(const std::string& shard,
+                                                      const std::vector<std::string>& peer_machines) const {
   std::set<std::string> used_domains;
   std::map<std::string, std::size_t> shared_shard_counts;
   for (const std::string& peer : peer_machines) {
     used_domains.insert(fleet_.machines.at(peer).failure_domain);
-    for (const auto& [slot, shard] : used_slots_.at(peer)) {
-      for (const auto& member : placement_.shards.at(shard).members) ++shared_shard_counts[member.machine];
+    for (const auto& [slot, other] : used_slots_.at(peer)) {
+      for (const auto& member : placement_.shards.at(other).members) ++shared_shard_counts[member.machine];
     }
   }
   std::vector<std::tuple<double, std::size_t, std::string_view>> ranks;
   for (const std::string& name : available_machines_) {
     const Machine& machine = fleet_.machines.at(name);
     const double load = static_cast<double>(get_member_count(name)) / machine.slot_count;
-    if (load < 1 && !used_domains.contains(machine.failure_domain)) {
+    if (load < 1 && !used_domains.contains(machine.failure_domain) && has_memory_for(name, shard)) {
       ranks.emplace_back(load, shared_shard_counts[name], name);
     }
   }

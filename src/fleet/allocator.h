@@ -20,8 +20,10 @@ inline bool is_less_loaded(std::size_t count, const Machine& machine, std::size_
 
 class SlotAllocator {
  public:
-  // Changes `placement`, and assigns members only to available_machines. All three outlive the allocator.
-  SlotAllocator(const Fleet& fleet, Placement& placement, const std::set<std::string>& available_machines);
+  // Changes `placement`, and assigns members only to available_machines, within their memory_bytes if
+  // that is known. All four outlive the allocator.
+  SlotAllocator(const Fleet& fleet, Placement& placement, const std::set<std::string>& available_machines,
+                const std::map<std::string, std::uint64_t>& memory_bytes);
 
   // Places as many of `shards` as fit, in order.
   void add_shards(std::span<const std::string> shards);
@@ -36,13 +38,20 @@ class SlotAllocator {
 
  private:
   MemberPlacement allocate_member(const std::string& shard, const std::string& machine);
-  [[nodiscard]] std::vector<std::string> rank_machines(const std::vector<std::string>& peer_machines) const;
+  [[nodiscard]] std::vector<std::string> choose_machines(const std::string& shard,
+                                                         std::size_t later_count) const;
+  [[nodiscard]] bool has_memory_for(const std::string& machine, const std::string& shard) const;
+  [[nodiscard]] std::size_t estimate_member_bytes(const std::string& shard) const;
+  [[nodiscard]] std::vector<std::string> rank_machines(const std::string& shard,
+                                                       const std::vector<std::string>& peer_machines) const;
   [[nodiscard]] std::map<std::string, std::size_t> get_free_slots_by_domain() const;
   [[nodiscard]] bool leaves_capacity(const std::vector<std::string>& machines, std::size_t shard_count) const;
 
   const Fleet& fleet_;
   Placement& placement_;
   const std::set<std::string>& available_machines_;
+  const std::map<std::string, std::uint64_t>& memory_bytes_;
+  mutable std::map<std::string, std::size_t> member_bytes_;                 // By shard name, once estimated.
   std::map<std::string, std::map<std::uint32_t, std::string>> used_slots_;  // Machine, slot, shard.
 };
 

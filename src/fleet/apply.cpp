@@ -58,14 +58,15 @@ std::optional<std::pair<std::string, std::string>> check_restarts(FleetStore& st
 
 // The controller may start a move at any time, and its shard is degraded until shortly after the move's end.
 // The first move starts deadline_ns.
-bool should_wait_for_moves(const FleetState& state, const std::vector<std::string>& shards,
-                           std::optional<MonotonicNs>& deadline_ns) {
+bool should_wait_for_moves(const Fleet& fleet, const FleetState& state,
+                           const std::vector<std::string>& shards, std::optional<MonotonicNs>& deadline_ns) {
   const bool is_moving = std::ranges::any_of(shards, [&](const std::string& name) {
     return state.placement.shards.at(name).move.phase != MovePhase::kNone;
   });
   if (is_moving && !deadline_ns) deadline_ns = get_monotonic_ns() + convert_s_to_ns(kDefaultWaitS);
+  const FleetStatus status = make_fleet_status(fleet, state, "");  // As in check_restarts().
   const auto is_protected = [&](const std::string& name) {
-    return get_shard_health(state, name).is_protected();
+    return status.shards.at(name).state == "protected";
   };
   return deadline_ns && get_monotonic_ns() < *deadline_ns &&
          (is_moving || !std::ranges::all_of(shards, is_protected));
@@ -102,9 +103,8 @@ void check_machine_memory(const DesiredState& current, const FleetState& state, 
       next_bytes[member.machine] += next_member_bytes;
     }
   }
-  for (const auto& [machine, report] : state.reports) {
-    const std::uint64_t memory_bytes = report.empty() ? 0 : report.begin()->second.memory_bytes;
-    if (memory_bytes == 0 || next_bytes[machine] <= std::max(memory_bytes, current_bytes[machine])) continue;
+  for (const auto& [machine, memory_bytes] : state.memory_bytes) {
+    if (next_bytes[machine] <= std::max(memory_bytes, current_bytes[machine])) continue;
     throw InputError(fmt::format(
         "{}: the members on {} would need {} MiB, and that machine has {} MiB; reduce nat.max_connections, "
         "nat.external_prefixes or replication.log_buffer_mb",
@@ -202,7 +202,9 @@ std::set<std::string> describe_unplaced_groups(const FleetState& state, const Pl
   std::set<std::string> descriptions;
   for (const auto& entry : state.ledger.claims) {
     const AddressClaim& claim = entry.second;
-    if (state.placement.shards.contains(claim.shard) || removed.shards.contains(claim.shard)) continue;
+    if (claim.is_resting() || state.placement.shards.contains(claim.shard) ||
+        removed.shards.contains(claim.shard))
+      continue;
     const auto runs_shard = [&](const auto& report) { return report.second.contains(claim.shard); };
     if (unreported_machines.size() > 1 || std::ranges::any_of(state.reports, runs_shard))
       descriptions.insert(claim.shard + " (removed, but may still run)");
@@ -304,7 +306,7 @@ void apply_file(FleetStore& store, const Fleet& next, bool may_restart, std::opt
     check_machine_memory(current, state, next);
     if (const std::vector<std::string> restarted = find_restarted_shards(current, next); !restarted.empty()) {
       if (!may_restart) refuse_restart(next, restarted.front(), "add --restart");
-      if (should_wait_for_moves(state, restarted, move_deadline_ns)) {
+      if (should_wait_for_moves(*current.fleet, state, restarted, move_deadline_ns)) {
         poll_deadline_ns = 0;
         std::this_thread::sleep_for(kApplyPollInterval);
         continue;

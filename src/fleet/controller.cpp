@@ -46,7 +46,9 @@ void log_changes(const AddressLedger& before, const AddressLedger& after) {
     if (next.is_granted && !claim.is_granted) {
       log_info("controller: shard {} may use {}", claim.shard, to_string(next.usable));
     }
-    if (next.held != claim.held) {
+    if (next.held != claim.held && claim.is_resting()) {
+      log_info("controller: the ports of {} have rested", to_string(claim.held));
+    } else if (next.held != claim.held) {
       log_info("controller: shard {} has retired {}", claim.shard, to_string(claim.held - next.held));
     }
   }
@@ -65,6 +67,12 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
 
   std::map<MemberId, MonotonicNs> behind_since;
   std::map<MemberId, MonotonicNs> blocked_since;
+  const auto time_blocked_member = [&](const MemberPlacement& member) {
+    blocked_since[member.id] = blocked_since_.try_emplace(member.id, now).first->second;
+    if (now - blocked_since[member.id] < convert_s_to_ns(fleet.local.machine_timeout_s)) return;
+    timers.stalled_members.insert(member.id);
+    avoid_machine(fleet, member.machine, now);
+  };
   auto empty_since = std::exchange(empty_since_, {});
   std::vector<std::pair<Epoch, MemberId>> versions;
   for (const auto& [name, shard] : state.placement.shards) {
@@ -75,6 +83,11 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
       empty_since_[shard.get_generation()] = since;
       if (now - since >= convert_s_to_ns(fleet.local.machine_timeout_s))
         timers.stalled_bootstraps.insert(name);
+      // A bootstrap needs all three members.
+      for (NodeIndex index = 0; !health.primary && index < kGroupSize; ++index) {
+        const MemberPlacement& member = shard.members[index];
+        if (health.is_cut_off(index) || state.drains.contains(member.machine)) time_blocked_member(member);
+      }
     }
     for (NodeIndex index = 0; health.primary && index < kGroupSize; ++index) {
       if (health.is_caught_up[index]) continue;
@@ -83,12 +96,8 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
       // What keeps both replicas behind, such as a missing gateway, is no fault of either.
       if (std::ranges::count(health.is_caught_up, false) > 1)
         behind_since[id] = std::min(now, behind_since[id] + elapsed_ns);
-      const bool is_start_blocked = health.reports[index] && health.reports[index]->is_start_blocked;
-      if (is_start_blocked) blocked_since[id] = blocked_since_.try_emplace(id, now).first->second;
-      if (is_start_blocked && now - blocked_since[id] >= convert_s_to_ns(fleet.local.machine_timeout_s)) {
-        timers.stalled_members.insert(id);
-        avoid_machine(fleet, shard.members[index].machine, now);
-      }
+      if (health.reports[index] && health.reports[index]->is_start_blocked)
+        time_blocked_member(shard.members[index]);
       if (now - behind_since[id] >= fleet.controller.member_timeout_s * kSecondNs) {
         timers.stalled_members.insert(id);
         // The cause may be a faulty traffic interface, which only a running member tests.
@@ -101,7 +110,18 @@ ExpiredTimers ControllerTimers::update(const Fleet& fleet, const FleetState& sta
   if (std::exchange(versions_, versions) != versions) unchanged_since_ = now;
   timers.may_rebalance = now - unchanged_since_ >= fleet.controller.rebalance_delay_s * kSecondNs;
   update_moves(fleet, state, now, timers);
+  update_resting_claims(fleet, state.ledger, now, timers);
   return timers;
+}
+
+void ControllerTimers::update_resting_claims(const Fleet& fleet, const AddressLedger& ledger, MonotonicNs now,
+                                             ExpiredTimers& timers) {
+  std::erase_if(resting_since_, [&](const auto& entry) { return !ledger.claims.contains(entry.first); });
+  const MonotonicNs duration_ns = get_rest_duration_ns(fleet);
+  for (const auto& [id, claim] : ledger.claims) {
+    if (claim.is_resting() && now - resting_since_.try_emplace(id, now).first->second >= duration_ns)
+      timers.rested_claims.insert(id);
+  }
 }
 
 void ControllerTimers::avoid_machine(const Fleet& fleet, const std::string& machine, MonotonicNs now) {
@@ -156,7 +176,7 @@ std::pair<Placement, AddressLedger> plan_round(const Fleet& fleet, const FleetSt
     for (const auto& [machine, release] : state.releases)
       placement.format_level = std::min(placement.format_level, release.newest_level);
   }
-  return {std::move(placement), plan_addresses(fleet, state, generate_id)};
+  return {std::move(placement), plan_addresses(fleet, state, generate_id, timers.rested_claims)};
 }
 
 void run_controller_round(FleetStore& store, const ControllerTerm& term, ControllerTimers& timers,

@@ -20,6 +20,8 @@ class ControllerTimers {
   };
 
   void avoid_machine(const Fleet& fleet, const std::string& machine, MonotonicNs now);
+  void update_resting_claims(const Fleet& fleet, const AddressLedger& ledger, MonotonicNs now,
+                             ExpiredTimers& timers);
   void update_moves(const Fleet& fleet, const FleetState& state, MonotonicNs now, ExpiredTimers& timers);
 
   // By the new member's id, the phase, and whether the timer also runs while that member starts or catches
@@ -29,7 +31,8 @@ class ControllerTimers {
   std::optional<MonotonicNs> unplaced_since_;
   std::map<MemberId, MonotonicNs> behind_since_;
   std::map<MemberId, MonotonicNs> blocked_since_;
-  std::map<MemberId, MonotonicNs> empty_since_;       // By generation.
+  std::map<MemberId, MonotonicNs> empty_since_;  // By generation.
+  std::map<LedgerEntryId, MonotonicNs> resting_since_;
   std::vector<std::pair<Epoch, MemberId>> versions_;  // Each shard's switchover and generation.
   MonotonicNs unchanged_since_ = 0;
   MonotonicNs last_update_ns_ = 0;

@@ -159,7 +159,7 @@ DesiredState load_desired_state(const std::filesystem::path& path, const std::fi
     version = copy.at("version");
     if (version <= kFormatVersion) {
       Placement placement = copy.at("placement");  // It checks the format level.
-      return {std::make_shared<Fleet>(parse_fleet(copy.at("file"), fleet_path, FileUse::kInUse)),
+      return {std::make_shared<Fleet>(parse_fleet(copy.at("file"), fleet_path, FileUse::kStored)),
               copy.value("file_version", std::int64_t{0}), std::move(placement),
               copy.value("ledger", AddressLedger())};
     }

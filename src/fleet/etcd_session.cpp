@@ -61,7 +61,10 @@ bool EtcdSession::refresh_store() {
 
 void EtcdSession::write_last_report() {
   if (instructions_.is_current)
-    step_.run([&] { publish_report({.ledger_digest = instructions_.ledger_digest}); });
+    step_.run([&] {
+      publish_report({.ledger_digest = instructions_.ledger_digest,
+                      .memory_bytes = written_report_ ? written_report_->memory_bytes : 0});
+    });
 }
 
 void EtcdSession::run_round(const AgentReport& report) {

@@ -60,6 +60,9 @@ struct ControllerSettings {
 struct Fleet {
   std::filesystem::path path;
   std::string text;  // The file's contents, as etcd stores them.
+  // Not empty if a later release has stored the file with a key that this one lacks. The key may restrict any
+  // setting, so no shard applies the file or starts with it. Repairs continue.
+  std::string unknown_key_error;
   LocalSettings local;
   ControllerSettings controller;
   std::map<std::string, Machine> machines;

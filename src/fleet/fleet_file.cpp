@@ -370,7 +370,7 @@ Fleet load_fleet(const std::filesystem::path& path, FileUse use) {
 
 Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse use) {
   config::TomlDocument document(text, path, {});
-  if (use == FileUse::kInUse) document.mark_stored();
+  if (use != FileUse::kNew) document.mark_stored();
   config::TomlTable& root = document.get_root();
   Fleet fleet{.path = std::filesystem::absolute(path).lexically_normal(), .text = std::move(text)};
   const std::string stem = std::filesystem::path(fleet.path).replace_extension();
@@ -388,7 +388,11 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
   root.bind_tables("shard", shards,
                    [&](config::TomlTable& table, auto& entry) { bind_shard(root, table, entry, defaults); });
   root.require_keys({"machine"});
-  document.check_keys();
+  if (use == FileUse::kStored) {
+    fleet.unknown_key_error = document.check_keys_of_later_release();
+  } else {
+    document.check_keys();
+  }
 
   check_group_keys(root, defaults);
   for (auto& [name, shard, table] : shards) {
@@ -413,7 +417,7 @@ Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse u
       })) {
     std::ranges::for_each(machines, check_slot_interfaces);
   }
-  if (use == FileUse::kInUse) return fleet;
+  if (use != FileUse::kNew) return fleet;
   check_segment_addresses(shards, Side::kInside, "datapath.xdp.inside.address");
   check_segment_addresses(shards, Side::kOutside, "datapath.xdp.outside.address");
   for (const Entry<Shard>& shard : shards) {

@@ -7,7 +7,8 @@
 namespace ftnat::fleet {
 
 // kInUse skips the checks that an earlier release did not make, since a fleet may be running with the file.
-enum class FileUse : std::uint8_t { kNew, kInUse };
+// kStored, for etcd's file and its copies, also accepts a later release's keys: see Fleet::unknown_key_error.
+enum class FileUse : std::uint8_t { kNew, kInUse, kStored };
 
 Fleet load_fleet(const std::filesystem::path& path, FileUse use = FileUse::kNew);
 // Parses `text` as if it were the contents of `path`.

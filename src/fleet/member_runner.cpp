@@ -355,9 +355,12 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   is_group_protected_ = status.is_protected;
   report_.is_disk_failing = status.is_disk_failing();
   report_.is_withdrawn = reply && !status.is_forwarding();
-  report_.is_peer_caught_up = {};
-  for (const metrics::PeerStatus& peer : status.peers)
-    report_.is_peer_caught_up[config::find_node(config_, peer.name)] = peer.is_caught_up;
+  report_.is_peer_caught_up = report_.is_peer_unreachable = {};
+  for (const metrics::PeerStatus& peer : status.peers) {
+    const NodeIndex index = config::find_node(config_, peer.name);
+    report_.is_peer_caught_up[index] = peer.is_caught_up;
+    report_.is_peer_unreachable[index] = status.epoch == 0 && !peer.is_reachable;
+  }
   report_.lacks_records_of = {};
   for (const std::string& name : status.pending_record_sources.value_or(std::vector<std::string>()))
     report_.lacks_records_of[config::find_node(config_, name)] = true;
@@ -500,6 +503,8 @@ void MemberRunner::reload_settings(const MemberAssignment& assignment) {
       !assignment.pool.may_reload(report_.pool)) {
     return;
   }
+  if (const std::string& error = assignment.fleet->unknown_key_error; !error.empty())
+    throw InputError("the stored file is for a later release; apply one without that key (" + error + ")");
   const Epoch epoch = std::exchange(pool_epoch_, {});
   report_.pool = {};
   next_reload_ns_ = get_now_ns() + kRetryIntervalNs;

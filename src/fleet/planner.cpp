@@ -33,7 +33,7 @@ class Planner {
         timers_(timers),
         available_machines_(get_available_machines(fleet, state)),
         placement_(advance_placement(fleet, state, timers)),
-        allocator_(fleet, placement_, available_machines_) {
+        allocator_(fleet, placement_, available_machines_, state.memory_bytes) {
     for (auto& [name, shard] : placement_.shards) {
       groups_.push_back(
           {name, shard, get_shard_health(state, name), shard != state.placement.shards.at(name)});
@@ -238,6 +238,7 @@ class Planner {
       if (!start_copy(group, index, machines)) is_repair_waiting_ = true;
     } else if (is_empty || (drain != state_.drains.end() && drain->second == Drain::kForced)) {
       allocator_.replace_member(group.name, index, machines.front());
+      group.is_changed = is_empty;  // One member may be enough.
     }
   }
 

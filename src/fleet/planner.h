@@ -22,6 +22,7 @@ struct ExpiredTimers {
   std::set<std::string>
       stalled_bootstraps;  // The shards whose members have had no epoch for machine_timeout_s.
   std::set<std::string> avoided_machines;  // A move to each has recently stalled.
+  std::set<LedgerEntryId> rested_claims;   // The resting claims whose duration has passed.
 };
 
 // The next placement. Every member of state.placement is in a slot of a machine of `fleet`, unless its shard

@@ -141,7 +141,9 @@ void ShardCatalog::record_shards(const DesiredState& desired, WallTimeMs now_ms,
   // A shard that has left the file may serve until the ledger frees its addresses.
   for (const auto& [name, shard] : desired.fleet->shards) record_shard(name);
   for (const auto& [name, shard] : desired.placement.shards) record_shard(name);
-  for (const auto& [id, claim] : desired.ledger.claims) record_shard(claim.shard);
+  for (const auto& [id, claim] : desired.ledger.claims) {
+    if (!claim.is_resting()) record_shard(claim.shard);
+  }
   for (auto& [name, time_ms] : addition_times_ms) time_ms = std::min(time_ms, now_ms);
 }
 

@@ -17,6 +17,17 @@ bool ShardHealth::can_spare_member(NodeIndex index) const {
           reports[primary.value()]->reason == group::describe_lossy_link(get_node_name(index)));
 }
 
+bool ShardHealth::is_cut_off(NodeIndex index) const {
+  const auto is_waiting = [](const MemberReport* report) { return report && report->role == "waiting"; };
+  const auto are_separated = [&](NodeIndex first, NodeIndex second) {
+    return reports[first]->is_peer_unreachable[second] || reports[second]->is_peer_unreachable[first];
+  };
+  const NodeIndex first = (index + 1) % kGroupSize;
+  const NodeIndex second = (index + 2) % kGroupSize;
+  return std::ranges::all_of(reports, is_waiting) && !are_separated(first, second) &&
+         (are_separated(index, first) || are_separated(index, second));
+}
+
 void to_json(nlohmann::json& value, const Placement& placement) {
   const nlohmann::json defaults = ShardPlacement();
   value = {{"last_member_id", placement.last_member_id},

@@ -109,9 +109,10 @@ struct MemberReport {
   std::uint64_t required_disk_bytes = 0;
   std::uint64_t free_disk_bytes = 0;
   std::int64_t file_version = 0;  // On a primary: of the fleet file whose settings are in force.
-  std::array<bool, kGroupSize> is_peer_caught_up{};  // On a primary.
-  std::array<bool, kGroupSize> lacks_records_of{};   // It has yet to copy that peer's connection records.
-  std::string reason;                                // On a primary: why the group is not protected.
+  std::array<bool, kGroupSize> is_peer_caught_up{};    // On a primary.
+  std::array<bool, kGroupSize> is_peer_unreachable{};  // On a node that waits for the bootstrap.
+  std::array<bool, kGroupSize> lacks_records_of{};     // It has yet to copy that peer's connection records.
+  std::string reason;                                  // On a primary: why the group is not protected.
   AddressSet pool;  // On a primary: the active and draining addresses. Empty if they are not known.
   std::int64_t policy_file_version = 0;  // On a primary: in the shard's state, even without the whole pool.
   BatchIndex synced_policy_batch = 0;    // Of the node's own policy, once that is on its disk. Otherwise 0.
@@ -151,6 +152,7 @@ struct FleetState {
   std::map<std::string, std::string> ledger_digests;  // By machine name, of the ledger on its disk.
   std::map<std::string, Drain> drains;                // By machine name.
   std::map<std::string, AgentRelease> releases;       // By machine name.
+  std::map<std::string, std::uint64_t> memory_bytes;  // By machine name, if known.
 
   [[nodiscard]] bool is_declared_dead(const std::string& machine) const {
     const auto drain = drains.find(machine);
@@ -174,6 +176,8 @@ struct ShardHealth {
   }
   // A failing disk or a lossy link ends the protection, which only a move of that member restores.
   [[nodiscard]] bool can_spare_member(NodeIndex index) const;
+  // All three wait for the bootstrap. The other two reach each other, and one of them does not reach it.
+  [[nodiscard]] bool is_cut_off(NodeIndex index) const;
   // The active and draining addresses, if a primary reports them.
   [[nodiscard]] std::optional<AddressSet> find_pool() const {
     return primary && !reports[*primary]->pool.is_empty() ? std::optional(reports[*primary]->pool)
@@ -209,6 +213,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     poll_id, written_file_version, needs_restart, failed_move_id, may_have_voted, is_abandoned,
     abandoned_incarnation, is_hook_failing, hook_error, error, is_withdrawn, required_disk_bytes,
     free_disk_bytes, is_start_blocked, silence_timeout_s, is_export_failing, memory_bytes, needs_larger_table,
-    format_level, lacks_records_of)
+    format_level, lacks_records_of, is_peer_unreachable)
 
 }  // namespace ftnat::fleet

@@ -87,9 +87,10 @@ ShardStatus make_shard_status(const FleetState& state, const std::string& name,
                               const std::string& address_reason,
                               const std::set<std::string>& silent_machines) {
   if (!state.placement.shards.contains(name)) {
-    return {
-        .state = "unplaced",
-        .reason = address_reason.empty() ? "waiting for free slots in 3 failure domains" : address_reason};
+    return {.state = "unplaced",
+            .reason = address_reason.empty()
+                          ? "waiting for free slots in 3 failure domains, on machines with enough memory"
+                          : address_reason};
   }
   const ShardPlacement& placement = state.placement.shards.at(name);
   ShardHealth health = get_shard_health(state, name);

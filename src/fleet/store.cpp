@@ -82,7 +82,7 @@ bool FleetStore::refresh() {
   if (desired_.fleet && desired_.fleet->text == file.value) {
     desired.fleet = desired_.fleet;
   } else if (file.revision != 0) {
-    desired.fleet = std::make_shared<Fleet>(parse_fleet(file.value, path_, FileUse::kInUse));
+    desired.fleet = std::make_shared<Fleet>(parse_fleet(file.value, path_, FileUse::kStored));
   }
   if (revisions.contains(kLedgerKey)) desired.ledger = json::parse(entries[kLedgerKey].value);
   desired_ = std::move(desired);
@@ -101,7 +101,12 @@ FleetState FleetStore::read_state() {
   for (const auto& [key, entry] : etcd_->get_entries(prefix_ + "live/")) {
     const std::string machine = key.substr(key.find('/') + 1);
     if (key.starts_with("machines/")) {
-      json::parse(entry.value).get_to(state.reports[machine]);
+      const MachineReport& report = json::parse(entry.value).get_to(state.reports[machine]);
+      // Release 0.5.0 reports it only there.
+      if (!report.empty() && report.begin()->second.memory_bytes != 0)
+        state.memory_bytes[machine] = report.begin()->second.memory_bytes;
+    } else if (key.starts_with("memory/") && entry.value != "0") {
+      json::parse(entry.value).get_to(state.memory_bytes[machine]);
     } else if (key.starts_with("ledgers/")) {
       state.ledger_digests[machine] = entry.value;
     } else if (key.starts_with("releases/")) {
@@ -235,6 +240,7 @@ void FleetStore::write_report(const std::string& machine, const AgentReport& rep
   if (lease_ == 0) throw EtcdError("etcd has refused this agent's reports, and has granted no new lease");
   etcd_->commit({.puts = {{prefix_ + "live/machines/" + machine, format_members(report.members)},
                           {prefix_ + "live/ledgers/" + machine, report.ledger_digest},
+                          {prefix_ + "live/memory/" + machine, std::to_string(report.memory_bytes)},
                           {prefix_ + "live/releases/" + machine,
                            json(AgentRelease{FTNAT_VERSION, nat::get_release_format_level()}).dump()}},
                  .lease = lease_});

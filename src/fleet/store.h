@@ -8,6 +8,7 @@
 //   live/machines/<name>    MachineReport, as JSON. Owned by the agent's lease.
 //   live/ledgers/<name>     The digest of the ledger on the machine's disk. Written with its report.
 //   live/releases/<name>    AgentRelease, as JSON. Likewise.
+//   live/memory/<name>      The machine's memory in bytes. Likewise.
 //   live/gateways/<shard>/<index>  The last ShardPlacement::poll_id that this gateway has read.
 //   live/drains/<name>      "safe" or "forced".
 //   drain_writes/<name>     Empty. Written with each change of that drain.
@@ -36,6 +37,7 @@ struct ControllerTerm {
 struct AgentReport {
   MachineReport members;
   std::string ledger_digest;
+  std::uint64_t memory_bytes = 0;  // Of the machine. 0 if unknown.
   bool operator==(const AgentReport&) const = default;
 };
 

@@ -49,7 +49,7 @@ AgentReport Supervisor::follow_instructions(const Instructions& instructions) {
     entry = runners_.erase(entry);
   }
   withdrawals_.remove_obsolete_withdrawals(members);
-  AgentReport report{.ledger_digest = instructions.ledger_digest};
+  AgentReport report{.ledger_digest = instructions.ledger_digest, .memory_bytes = memory_bytes_};
   for (const auto& [shard, index] : members) {
     const ShardPlacement placement = get_local_placement(desired.placement.shards.at(shard), machine_);
     const auto has_same_name_or_slot = [&, name = shard,
@@ -66,7 +66,8 @@ AgentReport Supervisor::follow_instructions(const Instructions& instructions) {
         .ledger_digest = instructions.ledger_digest,
         .poll_interval_ms = instructions.get_poll_interval_ms(local_, environment_.get_monotonic_ns()),
         .format_level = desired.placement.format_level,
-        .may_bootstrap = instructions.is_current && placement.awaits_bootstrap,
+        .may_bootstrap =
+            instructions.is_current && placement.awaits_bootstrap && desired.fleet->unknown_key_error.empty(),
         .is_current = instructions.is_current};
     MemberRunner& runner =
         runners_.try_emplace(shard, environment_, local_, key_, shard, index, assignment).first->second;

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -149,6 +150,15 @@ TEST_F(AddressPlannerTest, BlocksAShardsNameUntilItsEarlierGroupHasStopped) {
   state_.ledger.close_entry(kClaimId);
   confirm_ledger({"m0", "m1", "m2"});
   EXPECT_TRUE(find_blocked_shards(fleet_, state_).empty());
+}
+
+// Each claim that has ended keeps its ID in the ledger.
+TEST_F(AddressPlannerTest, ExpectedFailureClosedClaimsFillTheLedger) {
+  for (LedgerEntryId index = 0; index < 80'000; ++index) state_.ledger.closed_ids.insert(UINT64_MAX - index);
+  state_.ledger.close_entry(kClaimId);
+  confirm_ledger({"m0", "m1", "m2"});
+  const bool has_new_claim = !plan_ledger().claims.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_new_claim), "has_new_claim");
 }
 
 TEST_F(AddressPlannerTest, GivesAReplacementItsOwnClaimBeforeItAddsAnAddress) {

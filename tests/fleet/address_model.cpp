@@ -102,8 +102,9 @@ void AddressModel::run_controller(bool is_reliable) {
   if (!is_reliable && draw_index(4) == 0)
     state.drains[get_machine_name(draw_index(kMachineCount))] = Drain::kSafe;
   DesiredState next = etcd_;
-  std::tie(next.placement, next.ledger) =
-      plan_round(*etcd_.fleet, state, {.may_place_without_lost_machines = true}, std::ref(random_));
+  ExpiredTimers timers{.may_place_without_lost_machines = true};
+  for (const auto& [id, claim] : state.ledger.claims) timers.rested_claims.insert(id);
+  std::tie(next.placement, next.ledger) = plan_round(*etcd_.fleet, state, timers, std::ref(random_));
   if (next.placement != etcd_.placement || next.ledger != etcd_.ledger) write_etcd(next);
 }
 

@@ -63,6 +63,42 @@ TEST_F(FleetAgentTest, ASteadyFleetWritesNothingAndStaysProtected) {
   EXPECT_THAT(fleet_.hook_calls, testing::IsEmpty());
 }
 
+TEST_F(FleetAgentTest, ALaterReleasesKeyStopsNoRepairAndKeepsItsFileOutOfForce) {
+  const auto read_file_version = [&] {
+    fleet_.get_store().refresh();
+    return fleet_.get_store()
+        .read_state()
+        .reports.at(fleet_.get_primary_machine())
+        .at("s0")
+        .policy_file_version;
+  };
+  const std::string& text = fleet_.get_local_fleet().text;
+  fleet_.store_file(text + "\nnat.later_key = 1\n", FileUse::kStored);
+  const std::string machine = read_placement().members[find_replica_index()].machine;
+  fleet_.crash_machine(machine);
+  fleet_.run_until([&] { return !has_member_on(machine) && is_protected() == true; });
+  EXPECT_EQ(read_file_version(), 0);
+  EXPECT_THAT(read_fleet_status(fleet_.get_store())->shards.at("s0").reason, testing::HasSubstr("later_key"));
+  fleet_.store_file(text);
+  fleet_.run_until_protected();
+  fleet_.run_until([&] { return read_file_version() == 2; });
+}
+
+TEST_F(FleetAgentTest, ARemovedShardsAddressesRestForTheQuarantineAlsoUnderANewController) {
+  fleet_.remove_shard();
+  fleet_.run_until([&] { return fleet_.get_group().get_running_nodes().empty(); });
+  fleet_.run_for(kSecondNs);
+  fleet_.store_file(fleet_.get_local_fleet().text);
+  const std::string controller = fleet_.get_store().read_controller().machine;
+  fleet_.crash_machine(controller);
+  fleet_.start_agent(controller);
+  fleet_.run_for(119 * kSecondNs);
+  const ShardStatus status = read_fleet_status(fleet_.get_store())->shards.at("s0");
+  EXPECT_EQ(status.state, "unplaced");
+  EXPECT_THAT(status.reason, testing::HasSubstr("port_block_quarantine"));
+  fleet_.run_until([&] { return !fleet_.get_group().get_running_nodes().empty(); });
+}
+
 TEST_F(FleetAgentTest, TheStatusIgnoresAnAgentThatHasBeenSilentForTwoSeconds) {
   for (const MemberPlacement& member : read_placement().members) fleet_.crash_machine(member.machine);
   EXPECT_THAT(fleet_.run_until([&] { return is_protected() == false; }),
@@ -208,6 +244,7 @@ TEST_F(FleetShardRemoval, TheNodesRunAndKeepTheirAddressesUntilEveryBlockIsRelea
   EXPECT_EQ(group.release_requests.back().at("addresses"), "0.0.0.0/0");
   group.remaining_block_count = 0;
   EXPECT_LE(run_until_stopped(), 2 * kSecondNs);
+  fleet_.run_for(120 * kSecondNs);  // The addresses rest.
   fleet_.run_until([&] { return !has_claim(); });
 }
 

@@ -1,6 +1,5 @@
 // Agents whose local files are outdated start while etcd is empty.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fleet/fleet_file.h"
@@ -73,14 +72,25 @@ TEST_F(OutdatedFileTest, RemovedMachinesDoNotStartTheShardAgain) {
   expect_restored_fleet(text);
 }
 
-// Their disks, their files and etcd are as at the first start of a fleet, which needs no `apply`.
-TEST_F(OutdatedFileTest, ExpectedFailureRemovedMachinesWithErasedDisksStartTheShardAgain) {
-  store_file_and_lose_power(remove_machines(spares_));
-  for (const std::string& machine : spares_)
-    std::filesystem::remove_all(fleet_.get_local_fleet().local.data_directory / machine);
+// A limit: their disks, their files and etcd are as at the first start of a fleet, which needs no `apply`.
+TEST_F(OutdatedFileTest, RemovedMachinesWithErasedDisksBeginANewFleetOnlyIfNoCopyArrivesFirst) {
+  const std::string text = remove_machines(spares_);
+  const auto erase_spares = [&] {
+    for (const std::string& machine : spares_)
+      std::filesystem::remove_all(fleet_.get_local_fleet().local.data_directory / machine);
+  };
+  store_file_and_lose_power(text);
+  erase_spares();
+  start_agents({members_[0]}, text);
   start_agents(spares_, remove_machines(members_));
-  const bool is_placed = read_desired_state().is_placed("s0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_placed), "is_placed");
+  start_agents({members_[1], members_[2]}, text);
+  expect_restored_fleet(text);
+
+  store_file_and_lose_power(text);
+  erase_spares();
+  start_agents(spares_, remove_machines(members_));
+  ASSERT_TRUE(read_desired_state().is_placed("s0"));
+  EXPECT_NE(read_desired_state().placement.shards.at("s0").group_id, group_id_);
 }
 
 TEST_F(OutdatedFileTest, TheFileOfASpareWithoutACopyStopsNoAgent) {

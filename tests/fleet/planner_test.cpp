@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "config/host_check.h"
 #include "fleet/allocator.h"
 #include "fleet/controller.h"
 #include "fleet/status.h"
@@ -355,6 +356,52 @@ TEST(FleetPlanner, ReplacesAMemberThatStaysBehindForTheMemberTimeout) {
   model.run_until_stable();
   EXPECT_EQ(model.replacement_count, 1);
   EXPECT_EQ(model.get_protected_count(), 1);
+}
+
+TEST(FleetPlanner, PlacesNoMemberBeyondAMachinesMemory) {
+  FleetModel model(make_fleet(7, 7, 4, 3));
+  const std::size_t member_bytes = config::estimate_memory_bytes(model.fleet.shards.at("s0").config);
+  for (const auto& [name, machine] : model.fleet.machines) model.state.memory_bytes[name] = member_bytes;
+  model.run_until_stable();
+  EXPECT_EQ(model.state.placement.shards.size(), 2);
+  model.kill_machine("m0000");
+  model.run_until_stable();
+  model.kill_machine("m0003");
+  model.state.drains["m0001"] = Drain::kSafe;
+  model.run_until_stable();
+  EXPECT_EQ(model.replacement_count, 1);
+  for (const auto& [name, machine] : model.fleet.machines)
+    EXPECT_LE(model.get_members(name).size(), 1) << name;
+}
+
+// The machines of a new shard's members after machine_timeout_s, if the links between these pairs are cut.
+std::string place_with_cut_links(const std::vector<std::pair<NodeIndex, NodeIndex>>& links,
+                                 const std::map<std::string, Drain>& drains = {}) {
+  const Fleet fleet = make_fleet(5, 5, 1, 1);
+  FleetState state;
+  for (const auto& [name, machine] : fleet.machines) state.reports[name] = {};
+  state.placement = plan_placement(fleet, state, {});
+  state.drains = drains;
+  for (const MemberPlacement& member : state.placement.shards.at("s0").members)
+    state.reports[member.machine]["s0"] = {.id = member.id, .role = "waiting"};
+  ControllerTimers timers;
+  timers.update(fleet, state, 0);
+  for (const auto& [first, second] : links)
+    state.reports[get_machine_name(first)]["s0"].is_peer_unreachable[second] = true;
+  timers.update(fleet, state, 5 * kSecondNs);
+  EXPECT_EQ(plan_placement(fleet, state, timers.update(fleet, state, 9 * kSecondNs)), state.placement);
+  const Placement placement = plan_placement(fleet, state, timers.update(fleet, state, 15 * kSecondNs));
+  std::string machines;
+  for (const MemberPlacement& member : placement.shards.at("s0").members) machines += member.machine.back();
+  return machines;
+}
+
+TEST(FleetPlanner, ReplacesANewShardsMemberThatIsCutOffOrDrained) {
+  EXPECT_EQ(place_with_cut_links({}), "012");
+  EXPECT_EQ(place_with_cut_links({{0, 1}, {2, 1}}), "032");
+  EXPECT_EQ(place_with_cut_links({{0, 2}}), "312");
+  EXPECT_EQ(place_with_cut_links({{0, 1}, {1, 2}, {2, 0}}), "012");
+  EXPECT_EQ(place_with_cut_links({{0, 1}, {1, 2}, {2, 0}}, {{"m0002", Drain::kSafe}}), "013");
 }
 
 TEST(FleetPlanner, WaitsForMissingMachinesBeforeItPlacesShards) {

@@ -103,9 +103,9 @@ SimulatedFleet::~SimulatedFleet() {
 
 void SimulatedFleet::remove_shard() { store_file(fleet_.text.substr(0, fleet_.text.find("[[shard]]"))); }
 
-void SimulatedFleet::store_file(const std::string& text) {
+void SimulatedFleet::store_file(const std::string& text, FileUse use) {
   store_.refresh();
-  const Fleet next = parse_fleet(text, fleet_.path);
+  const Fleet next = parse_fleet(text, fleet_.path, use);
   if (!store_.write_file(next, store_.get_desired_state().file_version + 1))
     throw std::runtime_error("another file was stored meanwhile");
 }

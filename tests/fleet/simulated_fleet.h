@@ -5,6 +5,7 @@
 #include <list>
 
 #include "fleet/agent.h"
+#include "fleet/fleet_file.h"
 #include "fleet/status.h"
 #include "tests/base/manual_clock.h"
 #include "tests/base/test_support.h"
@@ -34,7 +35,7 @@ class SimulatedFleet {
 
   // Stores the file without s0.
   void remove_shard();
-  void store_file(const std::string& text);
+  void store_file(const std::string& text, FileUse use = FileUse::kNew);
   // local_text is the machine's own file. By default it has that of get_local_fleet().
   void start_agent(const std::string& machine, const std::string& local_text = "");
   void stop_agent(const std::string& machine);

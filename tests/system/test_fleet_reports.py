@@ -14,9 +14,6 @@ from bench_process import FTNAT, wait_until
 from local_fleet import (KEY_PREFIX, NO_QUARANTINE, SHARDS, call_etcd, create_fleet, edit_file, find_primary,
                          get_machines, kill_process, read_stored_file, replace_setting, run_failing_command,
                          suspend_process)
-from report_checks import IS_QUIET_HOST
-
-MAX_REPETITION_COUNT = 10
 
 
 @pytest.fixture
@@ -147,13 +144,6 @@ def test_a_restart_waits_for_a_running_move(fleet, setting, options):
     time.sleep(0.5)
     assert command.poll() is None
     socket_path.rename(fleet.directory / "removed")
-    for _ in range(0 if IS_QUIET_HOST else MAX_REPETITION_COUNT):
-        if command.wait(90) == 0:
-            break
-        # A stall can degrade the shard after the move. The command then stores nothing.
-        assert "repair it first" in (fleet.directory / "apply.log").read_text().splitlines()[-1]
-        fleet.run_command("status", "--wait", "60")
-        command = fleet.start_process("apply", *arguments)
     assert command.wait(90) == 0
 
 
