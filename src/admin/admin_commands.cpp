@@ -419,6 +419,10 @@ nlohmann::json AdminCommands::reload_config(const nlohmann::json& request, bool 
     if (const auto policy = node_.share_policy(); policy && request.contains("retained")) {
       next.nat = nat::keep_running_pools(std::move(next.nat), policy->get_settings(),
                                          parse_address_set(request["retained"].get<std::string>()).value());
+      std::vector<nat::StaticMapping> awaited;
+      for (const nlohmann::json& entry : request.value("awaited_mappings", nlohmann::json::array()))
+        awaited.push_back({entry.at(0), {{entry.at(1)}, entry.at(2)}, {}, entry.at(3)});
+      nat::keep_replaced_mappings(next.nat, policy->get_settings(), awaited);
     }
     const auto previous =
         apply_settings(request, next.nat, is_fleet_member_, parse_settings_version(request));

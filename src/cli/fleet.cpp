@@ -206,6 +206,16 @@ void finalize_fleet_upgrade(const fleet::Fleet& fleet, const FleetArguments& arg
   fmt::print("The fleet has format level {}\n", level);
 }
 
+fleet::Fleet load_local_fleet(const FleetArguments& arguments, fleet::FileUse use, std::string_view command) {
+  if (command != "agent" && command != "gateway") return fleet::load_fleet(arguments.path, use);
+  fleet::Fleet fleet = fleet::load_fleet_or_copy(
+      arguments.path, command == "agent" ? std::filesystem::path(arguments.machine) / fleet::kDesiredStateName
+                                         : fleet::get_gateway_copy_name(arguments.shard));
+  if (!fleet.local_file_error.empty())
+    print_error(fmt::format("warning: {}; starting with only its [fleet]", fleet.local_file_error));
+  return fleet;
+}
+
 void add_fleet_command(CLI::App& app) {
   CLI::App& parent =
       *app.add_subcommand("fleet", "Run many groups on shared machines")->require_subcommand(1);
@@ -215,7 +225,7 @@ void add_fleet_command(CLI::App& app) {
                                fleet::FileUse use = fleet::FileUse::kInUse, CLI::App* group = nullptr) {
     CLI::App* command = (group != nullptr ? *group : parent).add_subcommand(name, description);
     command->add_option("--config", arguments->path, "The fleet file")->required();
-    return command->callback([=] { run(fleet::load_fleet(arguments->path, use), *arguments); });
+    return command->callback([=] { run(load_local_fleet(*arguments, use, name), *arguments); });
   };
   add_command("check", "Validate the fleet file", check_fleet, fleet::FileUse::kNew);
   add_command(

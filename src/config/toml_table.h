@@ -135,7 +135,9 @@ class TomlDocument {
   void mark_stored() { is_stored_ = true; }
   // Call after binding. Fails on a key that nothing bound, and then on an absent required key.
   void check_keys() const;
-  // The same, but returns the error for an unknown key, or an empty string.
+  // For a document of which only `table` is bound.
+  static void check_table_keys(const TomlTable& table) { table.check_unknown_keys(); }
+  // Like check_keys(), but returns the error for an unknown key, or an empty string.
   [[nodiscard]] std::string check_keys_of_later_release() const;
   // key_path is such as "node[1].name". An absent key is reported at the line of its table.
   [[noreturn]] void reject(const std::string& key_path, const std::string& problem) const;

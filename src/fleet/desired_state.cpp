@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "base/files.h"
 #include "base/logging.h"
+#include "fleet/checked_json.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_config.h"
 
@@ -74,6 +75,8 @@ bool is_from_other_fleet(const DesiredState& known, const DesiredState& stored, 
 
 CopyOrigin find_copy_origin(const DesiredState& known, const DesiredState& stored, const Fleet& local_fleet,
                             bool has_members) {
+  // An invalid file cannot show that a spare still belongs to the fleet of its copy.
+  if (!local_fleet.local_file_error.empty() && !has_members && !stored.fleet) return CopyOrigin::kUnknown;
   if (!is_from_other_fleet(known, stored, local_fleet)) return CopyOrigin::kSameFleet;
   if (!is_unconfirmed(stored) || is_unconfirmed(known)) return CopyOrigin::kOtherFleet;
   // A machine without members may have been moved to a new fleet, with only [fleet] changed in its file.
@@ -148,14 +151,14 @@ void save_desired_state(const std::filesystem::path& path, const DesiredState& d
                      {"placement", desired.placement},
                      {"ledger", desired.ledger}};
   std::filesystem::create_directories(path.parent_path());
-  replace_file(path, copy.dump());
+  replace_file(path, format_checked_json(copy));
 }
 
 DesiredState load_desired_state(const std::filesystem::path& path, const std::filesystem::path& fleet_path) {
   if (!std::filesystem::exists(path)) return {};
   int version = 0;
   try {
-    const json copy = json::parse(read_input_file(path, kMaxCopyBytes));
+    const json copy = parse_checked_json(read_input_file(path, kMaxCopyBytes));
     version = copy.at("version");
     if (version <= kFormatVersion) {
       Placement placement = copy.at("placement");  // It checks the format level.
@@ -172,6 +175,18 @@ DesiredState load_desired_state(const std::filesystem::path& path, const std::fi
   throw InputError(fmt::format(
       "{} has format version {}, and this release reads versions up to {}; start the release that wrote it",
       path.string(), version, kFormatVersion));
+}
+
+Fleet load_fleet_or_copy(const std::filesystem::path& path, const std::filesystem::path& copy_name) try {
+  return load_fleet(path, FileUse::kInUse);
+} catch (const InputError& error) {
+  Fleet fleet = load_local_settings(path);
+  const DesiredState copy = load_desired_state(fleet.local.data_directory / copy_name, fleet.path);
+  if (!copy.fleet) throw;
+  fleet.machines = copy.fleet->machines;
+  fleet.shards = copy.fleet->shards;
+  fleet.local_file_error = error.what();
+  return fleet;
 }
 
 }  // namespace ftnat::fleet

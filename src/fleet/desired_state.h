@@ -54,4 +54,12 @@ void save_desired_state(const std::filesystem::path& path, const DesiredState& d
 // local fleet file.
 DesiredState load_desired_state(const std::filesystem::path& path, const std::filesystem::path& fleet_path);
 
+// The local file of an agent or a gateway. It may have an edit that `apply` has refused, so a process that
+// has its copy at copy_name, in the data directory, needs only a valid [fleet].
+Fleet load_fleet_or_copy(const std::filesystem::path& path, const std::filesystem::path& copy_name);
+// In the data directory.
+inline std::filesystem::path get_gateway_copy_name(const std::string& shard) {
+  return std::filesystem::path(".gateways") / (shard + ".json");
+}
+
 }  // namespace ftnat::fleet

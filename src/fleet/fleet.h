@@ -63,6 +63,9 @@ struct Fleet {
   // Not empty if a later release has stored the file with a key that this one lacks. The key may restrict any
   // setting, so no shard applies the file or starts with it. Repairs continue.
   std::string unknown_key_error;
+  // Not empty if the file is invalid outside [fleet]. Then only `path` and `local` are from it, and the
+  // machines and shards from the process's copy of the desired state.
+  std::string local_file_error;
   LocalSettings local;
   ControllerSettings controller;
   std::map<std::string, Machine> machines;

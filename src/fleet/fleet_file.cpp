@@ -69,6 +69,16 @@ void bind_local_settings(config::TomlTable& table, LocalSettings& settings) {
   }
 }
 
+Fleet bind_local_fleet(config::TomlTable& table, const std::filesystem::path& path) {
+  Fleet fleet{.path = std::filesystem::absolute(path).lexically_normal()};
+  const std::string stem = std::filesystem::path(fleet.path).replace_extension();
+  fleet.local = {.etcd_endpoints = {"http://127.0.0.1:2379"},
+                 .key_file = stem + ".key",
+                 .data_directory = stem + "-data"};
+  bind_local_settings(table, fleet.local);
+  return fleet;
+}
+
 void bind_controller_settings(config::TomlTable& table, ControllerSettings& settings) {
   table.bind_integer("member_timeout_s", settings.member_timeout_s, 1, 86'400);
   table.bind_integer("max_concurrent_copies", settings.max_concurrent_copies, 1, kMaxShardCount);
@@ -368,16 +378,20 @@ Fleet load_fleet(const std::filesystem::path& path, FileUse use) {
   return parse_fleet(read_input_file(path, kMaxFileBytes), path, use);
 }
 
+Fleet load_local_settings(const std::filesystem::path& path) {
+  config::TomlDocument document(read_input_file(path, kMaxFileBytes), path, {});
+  config::TomlTable& table = document.get_root().bind_table("fleet");
+  Fleet fleet = bind_local_fleet(table, path);
+  config::TomlDocument::check_table_keys(table);
+  return fleet;
+}
+
 Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse use) {
   config::TomlDocument document(text, path, {});
   if (use != FileUse::kNew) document.mark_stored();
   config::TomlTable& root = document.get_root();
-  Fleet fleet{.path = std::filesystem::absolute(path).lexically_normal(), .text = std::move(text)};
-  const std::string stem = std::filesystem::path(fleet.path).replace_extension();
-  fleet.local = {.etcd_endpoints = {"http://127.0.0.1:2379"},
-                 .key_file = stem + ".key",
-                 .data_directory = stem + "-data"};
-  bind_local_settings(root.bind_table("fleet"), fleet.local);
+  Fleet fleet = bind_local_fleet(root.bind_table("fleet"), path);
+  fleet.text = std::move(text);
   bind_controller_settings(root.bind_table("controller"), fleet.controller);
   config::Config defaults;
   defaults.datapath.port = config::PortKind::kTunnel;

@@ -11,6 +11,8 @@ namespace ftnat::fleet {
 enum class FileUse : std::uint8_t { kNew, kInUse, kStored };
 
 Fleet load_fleet(const std::filesystem::path& path, FileUse use = FileUse::kNew);
+// Only `path` and `local`. The rest of the file needs only valid syntax.
+Fleet load_local_settings(const std::filesystem::path& path);
 // Parses `text` as if it were the contents of `path`.
 Fleet parse_fleet(std::string text, const std::filesystem::path& path, FileUse use = FileUse::kNew);
 

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/logging.h"
+#include "fleet/checked_json.h"
 #include "fleet/fleet_file.h"
 
 namespace ftnat::fleet {
@@ -14,7 +15,7 @@ constexpr std::size_t kMaxOwnerBytes = 4096;
 // Empty if the file is missing or invalid.
 std::string read_owner_host(const std::filesystem::path& path) try {
   if (!std::filesystem::exists(path)) return "";
-  return nlohmann::json::parse(read_input_file(path, kMaxOwnerBytes)).at("host");
+  return parse_checked_json(read_input_file(path, kMaxOwnerBytes)).at("host");
 } catch (const std::exception& error) {
   log_warning("ignoring {}: {}", path.string(), error.what());
   return "";
@@ -45,7 +46,7 @@ std::string MachineOwner::check_host(const Fleet& fleet) {
   host_ = host;
   if (saved_host_ == host_) return "";
   save_step_.run([&] {
-    const std::string text = nlohmann::json{{"machine", machine_}, {"host", host_}}.dump();
+    const std::string text = format_checked_json({{"machine", machine_}, {"host", host_}});
     save_task_.run_operation(std::hash<std::string>()(text),
                              [path = path_, text] { replace_file(path, text); });
     saved_host_ = host_;

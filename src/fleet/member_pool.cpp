@@ -2,12 +2,31 @@
 
 namespace ftnat::fleet {
 
+namespace {
+
+std::vector<nat::StaticMapping> list_awaited_mappings(const nat::NatSettings& settings,
+                                                      const AddressSet& granted) {
+  std::vector<nat::StaticMapping> mappings = settings.static_mappings;
+  std::erase_if(mappings, [&](const nat::StaticMapping& mapping) {
+    return granted.contains(AddressSet({{mapping.external.address, 32}}));
+  });
+  return mappings;
+}
+
+}  // namespace
+
 bool awaits_pool_addresses(const nat::NatSettings& settings, const AddressSet& granted) {
-  const auto is_awaited = [&](const std::vector<Ipv4Prefix>& prefixes) {
-    return !prefixes.empty() && !granted.overlaps(AddressSet(prefixes));
+  const auto is_awaited = [&](const std::vector<Ipv4Prefix>& prefixes,
+                              const std::vector<Ipv4Prefix>& excluded) {
+    const AddressSet usable = AddressSet(prefixes) - AddressSet(excluded);
+    return !prefixes.empty() && !granted.overlaps(usable.is_empty() ? AddressSet(prefixes) : usable);
   };
-  return is_awaited(nat::list_default_prefixes(settings)) ||
-         std::ranges::any_of(settings.pools, is_awaited, &nat::AddressPool::prefixes);
+  return is_awaited(nat::list_default_prefixes(settings), settings.excluded_addresses) ||
+         std::ranges::any_of(settings.pools,
+                             [&](const nat::AddressPool& pool) {
+                               return is_awaited(pool.prefixes, pool.excluded_addresses);
+                             }) ||
+         !list_awaited_mappings(settings, granted).empty();
 }
 
 MemberPool get_member_pool(const DesiredState& desired, const std::string& shard, NodeIndex index) {
@@ -28,7 +47,12 @@ MemberPool get_member_pool(const DesiredState& desired, const std::string& shard
   if (placement.group_id == 0 && !desired.ledger.is_complete && granted.is_empty()) {
     granted = pool.routed = file_addresses;
   }
-  if (awaits_pool_addresses(settings, granted)) pool.retained = granted - file_addresses;
+  // An earlier file has had them revoked, and the shard may have refused that file.
+  const AddressSet reclaimed = (file_addresses & pool.routed) - granted;
+  if (awaits_pool_addresses(settings, granted) || !reclaimed.is_empty()) {
+    pool.retained = (granted - file_addresses) | reclaimed;
+    pool.awaited_mappings = list_awaited_mappings(settings, granted);
+  }
   pool.configured = pool.retained ? granted : granted & file_addresses;
   pool.is_complete = pool.configured == file_addresses;
   pool.version.file_version = desired.file_version;

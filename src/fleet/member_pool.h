@@ -10,11 +10,13 @@ struct MemberPool {
   AddressSet configured;  // For the member's file. If it is empty, the node must not start or reload.
   AddressSet addable;     // What this member may add to its group's pool.
   AddressSet routed;      // `configured`, and what may still be draining.
-  // Set while awaits_pool_addresses(): the part of `configured` that the file no longer has.
+  // Set while the shard keeps its running pools. These addresses stay only if they are active: the part of
+  // `configured` that the file no longer has, and those of the file that are revoked, but still held.
   std::optional<AddressSet> retained;
-  bool has_revoked_addresses = false;  // The group holds addresses that it must give up.
-  bool is_complete = false;            // `configured` has exactly the file's addresses.
-  nat::SettingsVersion version;        // Of the file, restricted to `configured`.
+  std::vector<nat::StaticMapping> awaited_mappings;  // Those of the file whose addresses are not granted.
+  bool has_revoked_addresses = false;                // The group holds addresses that it must give up.
+  bool is_complete = false;                          // `configured` has exactly the file's addresses.
+  nat::SettingsVersion version;                      // Of the file, restricted to `configured`.
 
   // Whether the primary may apply its file to a group whose active and draining addresses are current_pool.
   [[nodiscard]] bool may_reload(const AddressSet& current_pool) const {
@@ -22,8 +24,9 @@ struct MemberPool {
   }
 };
 
-// Whether a pool of `settings` has prefixes, and `granted` none of their addresses. Until that ends, the
-// shard keeps the addresses that its file no longer has, each in its earlier pool.
+// Whether `granted` lacks the address of a static mapping of `settings`, or every usable address of a pool.
+// Until that ends, the shard keeps each of its addresses in its earlier pool, also one that its file no
+// longer has.
 bool awaits_pool_addresses(const nat::NatSettings& settings, const AddressSet& granted);
 
 // desired.is_placed(shard) is true.

@@ -271,6 +271,9 @@ json MemberRunner::send_config(const char* command, const AddressSet& removed) {
                   {"granted_address_count", config_source_.pool.version.granted_address_count}};
   // Only the shard's state has their pools.
   if (config_source_.pool.retained) request["retained"] = *config_source_.pool.retained;
+  for (const nat::StaticMapping& mapping : config_source_.pool.awaited_mappings)
+    request["awaited_mappings"].push_back(
+        {mapping.protocol, mapping.inside.address.value, mapping.inside.port, mapping.extra_port_count});
   return process_->send_request(request, kOperationTimeoutMs);
 }
 
@@ -324,7 +327,8 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     if (has_bootstrap_option_) arguments.emplace_back("--bootstrap");
     may_be_abandoned_ = is_successor;
     if (is_successor) arguments.emplace_back("--successor");
-    if (has_bootstrap_option_ && assignment.format_level != nat::get_release_format_level())
+    // `ftnat recover` can also begin a new state.
+    if (assignment.format_level != nat::get_release_format_level())
       arguments.insert(arguments.end(), {"--format-level", std::to_string(assignment.format_level)});
     append_foreign_addresses(arguments, foreign_addresses_);
     // With a read-only or hanging disk, the node logs to this process's standard error.

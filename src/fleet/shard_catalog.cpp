@@ -4,6 +4,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/files.h"
+#include "fleet/checked_json.h"
 #include "fleet/disk_task.h"
 #include "fleet/etcd_client.h"
 #include "fleet/store.h"
@@ -20,19 +21,18 @@ std::string format_catalog(const ShardCatalog& catalog) {
   for (const auto& [name, time_ms] : catalog.removal_times_ms) shards[name] = time_ms.get_value();
   nlohmann::json additions = nlohmann::json::object();
   for (const auto& [name, time_ms] : catalog.addition_times_ms) additions[name] = time_ms.get_value();
-  return nlohmann::json{{"version", kCatalogFormatVersion},
-                        {"removal_times_ms", shards},
-                        {"addition_times_ms", additions},
-                        {"last_member_id", catalog.last_member_id},
-                        {"closed_entry_count", catalog.closed_entry_count},
-                        {"gap_end_ms", catalog.gap_end_ms.get_value()},
-                        {"complete_from_ms", catalog.complete_from_ms.get_value()},
-                        {"complete_until_ms", catalog.complete_until_ms.get_value()}}
-      .dump();
+  return format_checked_json({{"version", kCatalogFormatVersion},
+                              {"removal_times_ms", shards},
+                              {"addition_times_ms", additions},
+                              {"last_member_id", catalog.last_member_id},
+                              {"closed_entry_count", catalog.closed_entry_count},
+                              {"gap_end_ms", catalog.gap_end_ms.get_value()},
+                              {"complete_from_ms", catalog.complete_from_ms.get_value()},
+                              {"complete_until_ms", catalog.complete_until_ms.get_value()}});
 }
 
 ShardCatalog parse_catalog(const std::string& text) try {
-  const nlohmann::json value = nlohmann::json::parse(text);
+  const nlohmann::json value = parse_checked_json(text);
   if (value.at("version") != kCatalogFormatVersion) return {};
   ShardCatalog catalog{.complete_from_ms = WallTimeMs{value.at("complete_from_ms").get<std::int64_t>()},
                        .complete_until_ms = WallTimeMs{value.at("complete_until_ms").get<std::int64_t>()}};
@@ -45,7 +45,7 @@ ShardCatalog parse_catalog(const std::string& text) try {
   for (const auto& [name, time_ms] : additions.items())
     catalog.addition_times_ms[name] = WallTimeMs{time_ms.get<std::int64_t>()};
   return catalog;
-} catch (const nlohmann::json::exception&) {
+} catch (const std::exception&) {
   return {};
 }
 

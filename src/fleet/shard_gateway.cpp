@@ -27,7 +27,7 @@ ShardGateway::ShardGateway(const Fleet& local_fleet, const std::string& shard, c
                            const std::string& address)
     : local_(local_fleet.local),
       shard_(shard),
-      copy_path_(local_.data_directory / ".gateways" / (shard + ".json")),
+      copy_path_(local_.data_directory / get_gateway_copy_name(shard)),
       store_(local_fleet),
       step_("placement of shard " + shard) {
   get_shard(local_fleet, shard);

@@ -75,8 +75,8 @@ std::optional<config::Config> load_fallback_config(const config::Config& file, N
   try {
     config::Config copy = config::parse_config(text.get(), file.path);
     copy.nat.max_connections = 0;  // It may precede a reload, so the node asks for no limit.
-    if (self < copy.nodes.size() && copy.nodes[self].data_directory == file.nodes[self].data_directory)
-      return copy;
+    const config::NodeConfig& node = file.nodes[self];
+    if (copy.nodes[config::find_node(copy, node.name)].data_directory == node.data_directory) return copy;
   } catch (const InputError& error) {
     log_debug("there is no usable copy of the configuration: {}", error.what());
   }
@@ -85,7 +85,7 @@ std::optional<config::Config> load_fallback_config(const config::Config& file, N
 
 FallbackConfig::FallbackConfig(config::Config file, NodeIndex self, bool is_fleet_member, FallbackState state)
     : current_(std::move(file)),
-      self_(self),
+      name_(current_.nodes[self].name),
       is_enabled_(!is_fleet_member),
       has_start_failed_(state.has_start_failed) {
   if (state.is_using_copy) load_copy();
@@ -101,7 +101,7 @@ FallbackConfig::FallbackConfig(config::Config file, NodeIndex self, bool is_flee
 
 void FallbackConfig::load_copy() {
   if (std::exchange(has_looked_for_copy_, true)) return;
-  other_ = load_fallback_config(current_, self_);
+  other_ = load_fallback_config(current_, get_index());
   if (other_ && format_copy(*other_) == format_copy(current_)) other_.reset();
 }
 
@@ -132,7 +132,7 @@ void FallbackConfig::save_copy(std::vector<config::NodeConfig> nodes) {
     return;
   config::Config copy = current_;
   copy.nodes = saved_nodes_ = std::move(nodes);
-  save_result_ = start_detached_operation([config = std::move(copy), self = self_] {
+  save_result_ = start_detached_operation([config = std::move(copy), self = get_index()] {
     try {
       replace_file(get_copy_path(config, self), format_copy(config), 0640);
     } catch (const std::system_error& error) {
@@ -162,7 +162,7 @@ void FallbackConfig::watch_node(const admin::NodeControl& node, const group::Mem
 void FallbackConfig::handle_clean_stop() {
   if (!is_enabled_) return;
   if (save_result_.valid()) save_result_.wait_for(kCopyTimeout);
-  start_detached_operation([path = get_copy_path(current_, self_)] {
+  start_detached_operation([path = get_copy_path(current_, get_index())] {
     std::error_code error;
     std::filesystem::remove(path, error);
   }).wait_for(kCopyTimeout);

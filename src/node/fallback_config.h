@@ -34,7 +34,7 @@ struct NewProcessError : std::runtime_error {
   FallbackState state;
 };
 
-// The copy of node `self`, whose `path` is that of `file`. Only the data directories and the path of `file`
+// The copy of node `self`, whose `path` is that of `file`. Only its name and data directory, and that path,
 // are used. The copy sizes the table, but its nat.max_connections is 0, which leaves the group's limit
 // unchanged.
 std::optional<config::Config> load_fallback_config(const config::Config& file, NodeIndex self);
@@ -48,6 +48,8 @@ class FallbackConfig {
 
   // What the node starts with next.
   [[nodiscard]] config::Config& get_config() { return current_; }
+  // The node's index in that, since the file may list the nodes in another order than the copy.
+  [[nodiscard]] NodeIndex get_index() const { return config::find_node(current_, name_); }
   [[nodiscard]] bool is_using_copy() const { return is_using_copy_; }
 
   // The first two may throw NewProcessError.
@@ -66,7 +68,7 @@ class FallbackConfig {
 
   config::Config current_;
   std::optional<config::Config> other_;
-  const NodeIndex self_;
+  const std::string name_;
   bool is_enabled_;
   bool has_looked_for_copy_ = false;
   bool is_using_copy_ = false;

@@ -110,7 +110,8 @@ bool have_same_device(const std::filesystem::path& first, const std::filesystem:
 // Returns true if the node must start again, to load its disk. `config` then has the reloaded peer addresses
 // and no limit that is settled, and `options` has the last foreign addresses. Sets has_joined once the start
 // is over.
-bool run_incarnation(FallbackConfig& fallback, NodeIndex self, NodeOptions& options, bool& has_joined) {
+bool run_incarnation(FallbackConfig& fallback, NodeOptions& options, bool& has_joined) {
+  const NodeIndex self = fallback.get_index();
   config::Config& config = fallback.get_config();
   config::check_node_may_run(config, self);
   std::jthread stop_watchdog = start_stop_watchdog(kLoadStopTimeoutNs);
@@ -221,7 +222,7 @@ void run_node(const config::Config& config, NodeIndex self, const NodeOptions& o
   for (bool must_start = true; must_start;) {
     bool has_joined = false;
     try {
-      must_start = run_incarnation(fallback, self, running_options, has_joined);
+      must_start = run_incarnation(fallback, running_options, has_joined);
     } catch (const recovery::TableTooSmallError& error) {
       enlarge_tables(fallback.get_config(), error);
     } catch (const OtherConfigError&) {

@@ -161,6 +161,22 @@ TEST_F(AddressPlannerTest, ExpectedFailureClosedClaimsFillTheLedger) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_new_claim), "has_new_claim");
 }
 
+TEST_F(AddressPlannerTest, ARevertedFileKeepsARevokedAddressOnlyIfItIsStillActive) {
+  nat::NatSettings& file = fleet_.shards["s0"].config.nat;
+  set_external_prefixes(file, (addresses_ | other_addresses_).get_prefixes());
+  file.static_mappings = {
+      {.inside = *parse_endpoint("100.64.0.1:80"), .external = *parse_endpoint("192.0.2.1:80")}};
+  state_.ledger.claims[kClaimId] = {"s0", kGroupId, 3, true, addresses_ | other_addresses_, other_addresses_};
+  const MemberPool pool =
+      get_member_pool({std::make_shared<Fleet>(fleet_), 0, state_.placement, state_.ledger}, "s0", 0);
+  const nat::NatSettings restricted = nat::restrict_to_addresses(file, pool.configured);
+  for (const nat::NatSettings& running : {file, restricted}) {
+    nat::NatSettings settings = nat::keep_running_pools(restricted, running, pool.retained.value());
+    nat::keep_replaced_mappings(settings, running, pool.awaited_mappings);
+    EXPECT_EQ(settings, running);
+  }
+}
+
 TEST_F(AddressPlannerTest, GivesAReplacementItsOwnClaimBeforeItAddsAnAddress) {
   state_.ledger.claims[kClaimId].is_granted = true;
   state_.placement.shards["s0"].members[0].id = 4;
@@ -243,6 +259,40 @@ TEST_F(AwaitedPoolTest, AClassKeepsThePoolOfItsSubscribersUntilItsNewOneHasAnAdd
   std::vector<std::string> pools;
   std::ranges::transform(settings.classes, std::back_inserter(pools), &nat::SubscriberClass::pool);
   EXPECT_EQ(pools, (std::vector<std::string>{"business", "business", "default", "gold"}));
+}
+
+TEST_F(AwaitedPoolTest, APoolKeepsItsLastAddressAlthoughTheFileMovesOrExcludesIt) {
+  nat::NatSettings moved = running_;
+  moved.excluded_addresses.clear();
+  moved.pools[0].prefixes = parse_prefixes("192.0.2.0/30");
+  set_external_prefixes(moved, parse_prefixes("198.51.100.1"));
+  nat::NatSettings excluded = running_;
+  excluded.excluded_addresses = parse_prefixes("192.0.2.0/31");
+  set_external_prefixes(excluded, {*parse_prefix("192.0.2.0/31"), *parse_prefix("198.51.100.1/32")});
+  for (const nat::NatSettings& file : {moved, excluded}) {
+    EXPECT_TRUE(awaits_pool_addresses(file, AddressSet(running_.external_prefixes)));
+    EXPECT_FALSE(awaits_pool_addresses(file, AddressSet(file.external_prefixes)));
+    EXPECT_EQ(derive_settings(file), running_);
+  }
+}
+
+TEST_F(AwaitedPoolTest, AStaticMappingStaysUntilItsReplacementHasItsAddress) {
+  const auto make_mapping = [](const char* inside, const char* external) {
+    return nat::StaticMapping{.inside = *parse_endpoint(inside), .external = *parse_endpoint(external)};
+  };
+  const nat::StaticMapping renumbered = make_mapping("100.64.0.1:80", "192.0.2.0:80");
+  const nat::StaticMapping deleted = make_mapping("100.64.0.1:81", "192.0.2.0:81");
+  const nat::StaticMapping successor = make_mapping("100.64.0.3:82", "192.0.2.0:82");
+  running_.static_mappings = {renumbered, deleted, make_mapping("100.64.0.2:82", "192.0.2.0:82")};
+  const std::vector awaited = {make_mapping("100.64.0.1:80", "198.51.100.1:80"),
+                               make_mapping("100.64.0.2:82", "198.51.100.1:82")};
+  nat::NatSettings file = running_;
+  file.static_mappings = {awaited[0], awaited[1], successor};
+  set_external_prefixes(file, {*parse_prefix("192.0.2.0/31"), *parse_prefix("198.51.100.1/32")});
+  EXPECT_TRUE(awaits_pool_addresses(file, AddressSet(running_.external_prefixes)));
+  nat::NatSettings settings = derive_settings(file);
+  nat::keep_replaced_mappings(settings, running_, awaited);
+  EXPECT_EQ(settings.static_mappings, (std::vector{successor, renumbered}));
 }
 
 TEST(FleetAddresses, OmitTheStaticMappingsOfAnAddressThatIsNotGranted) {

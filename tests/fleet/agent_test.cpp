@@ -99,6 +99,18 @@ TEST_F(FleetAgentTest, ARemovedShardsAddressesRestForTheQuarantineAlsoUnderANewC
   fleet_.run_until([&] { return !fleet_.get_group().get_running_nodes().empty(); });
 }
 
+TEST_F(FleetAgentTest, ARestartedNodeGetsTheFleetsFormatLevelForARecoveryWithoutAState) {
+  fleet_.get_store().refresh();
+  Placement placement = fleet_.get_store().get_desired_state().placement;
+  placement.format_level = 0;
+  ASSERT_TRUE(fleet_.get_store().write_placement(placement));
+  fleet_.run_for(kSecondNs);
+  fleet_.get_group().get_running_nodes().front()->crash();
+  fleet_.run_for(3 * kSecondNs);
+  EXPECT_THAT(fleet_.last_node_options, testing::IsSupersetOf({"--format-level", "0"}));
+  EXPECT_THAT(fleet_.last_node_options, testing::Not(testing::Contains("--bootstrap")));
+}
+
 TEST_F(FleetAgentTest, TheStatusIgnoresAnAgentThatHasBeenSilentForTwoSeconds) {
   for (const MemberPlacement& member : read_placement().members) fleet_.crash_machine(member.machine);
   EXPECT_THAT(fleet_.run_until([&] { return is_protected() == false; }),

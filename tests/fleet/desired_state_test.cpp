@@ -2,8 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "base/errors.h"
 #include "base/files.h"
+#include "fleet/fleet_file.h"
+#include "fleet/shard_catalog.h"
 #include "tests/base/test_support.h"
 
 namespace ftnat::fleet {
@@ -146,6 +150,52 @@ TEST(FleetCopy, OfALaterFormatIsRefusedAndADamagedOneIgnored) {
   EXPECT_THROW(load_desired_state(path, "fleet.toml"), InputError);
   replace_file(path, R"({"vers)");
   EXPECT_EQ(load_desired_state(path, "fleet.toml").fleet, nullptr);
+}
+
+TEST(FleetCopy, StandsInForALocalFileThatIsInvalidOutsideItsFleetTable) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "fleet.toml";
+  const std::string text = "machine = [{name = 'm', host = '192.0.2.1'}]\n";
+  replace_file(path, text + "fleet.poll_interval_ms = 50\nnat.misspelt_key = 1\n");
+  EXPECT_THROW(load_fleet_or_copy(path, "copy"), InputError);
+  const DesiredState copy{std::make_shared<Fleet>(parse_fleet(text, path)), 1};
+  save_desired_state(copy.fleet->local.data_directory / "copy", copy);
+  const Fleet fleet = load_fleet_or_copy(path, "copy");
+  EXPECT_EQ(fleet.local.poll_interval_ms, 50);
+  EXPECT_TRUE(fleet.machines.contains("m"));
+  EXPECT_EQ(find_copy_origin(copy, {}, fleet, /*has_members=*/true), CopyOrigin::kSameFleet);
+  EXPECT_EQ(find_copy_origin(copy, {}, fleet, /*has_members=*/false), CopyOrigin::kUnknown);
+  replace_file(path, text + "fleet.misspelt_key = 1\n");
+  EXPECT_THROW(load_fleet_or_copy(path, "copy"), InputError);
+}
+
+// Calls `check` with each digit of the file changed to another digit.
+void flip_each_digit(const std::filesystem::path& path, const std::function<void()>& check) {
+  std::string text = read_input_file(path, 1 << 20);
+  for (char& character : text) {
+    if (std::isdigit(character) == 0) continue;
+    character ^= 1;
+    std::ofstream(path) << text;
+    SCOPED_TRACE(text);
+    check();
+    character ^= 1;
+  }
+}
+
+TEST(FleetCopy, WithAFlippedBitIsIgnored) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "copy";
+  save_desired_state(
+      path,
+      {std::make_shared<Fleet>(parse_fleet("machine = [{name = 'm', host = '192.0.2.1'}]", "fleet.toml")),
+       1234,
+       {.last_member_id = 3}});
+  ASSERT_EQ(load_desired_state(path, "fleet.toml").file_version, 1234);
+  flip_each_digit(path, [&] { EXPECT_EQ(load_desired_state(path, "fleet.toml").fleet, nullptr); });
+  const ShardCatalog catalog{.removal_times_ms = {{"north", 1234}}};
+  save_shard_catalog(path, catalog);
+  ASSERT_EQ(load_shard_catalog(path), catalog);
+  flip_each_digit(path, [&] { EXPECT_EQ(load_shard_catalog(path), ShardCatalog()); });
 }
 
 }  // namespace

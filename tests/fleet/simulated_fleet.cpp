@@ -68,6 +68,7 @@ class SimulatedFleet::MachineEnvironment : public AgentEnvironment {
         std::make_unique<NodeModel>(fleet_.group_, config, config::find_node(config, get_option("--node")),
                                     std::ranges::count(options, "--bootstrap") != 0);
     node->is_successor = std::ranges::count(options, "--successor") != 0;
+    fleet_.last_node_options = options;
     fleet_.node_start_times_ns.push_back(get_monotonic_ns());
     if (fleet_.do_nodes_exit_at_start) node->crash();
     return node;

@@ -55,6 +55,7 @@ class SimulatedFleet {
   bool do_nodes_exit_at_start = false;
   std::vector<HookCall> hook_calls;
   std::vector<MonotonicNs> node_start_times_ns;
+  std::vector<std::string> last_node_options;
 
  private:
   class MachineEnvironment;

@@ -120,6 +120,15 @@ def test_a_crashed_node_falls_back_after_any_start_error(group, old_text, new_te
     assert "the configuration from before the crash" in (group.directory / "b.log").read_text()
 
 
+def test_a_crashed_node_falls_back_after_the_nodes_were_reordered(group):
+    start, first, second, third = group.config_path.read_text().split("[[node]]")
+    group.config_path.write_text("[[node]]".join([start, second, first, third]))
+    stop_node(group, "b", signal.SIGKILL)
+    group.start_nodes(names="b")
+    group.wait_for_primary()
+    assert group.get_status("b")["node"] == "b"
+
+
 def lower_limit_below_used_slot(group):
     """Returns the external endpoint of the only connection."""
     for port in range(1000, 1400):

@@ -12,8 +12,9 @@ import pytest
 
 from bench_process import FTNAT, wait_until
 from fleet_verdict import assert_report_passes
-from local_fleet import (MACHINE_TIMEOUT_S, SHARDS, create_fleet, edit_file, encode_base64, find_primary,
-                         get_machines, kill_process, post_json, read_stored_file, run_failing_command)
+from local_fleet import (MACHINE_TIMEOUT_S, NO_QUARANTINE, SHARDS, create_fleet, edit_file, encode_base64,
+                         find_primary, get_machines, kill_process, post_json, read_stored_file,
+                         run_failing_command)
 from report_checks import IS_QUIET_HOST
 
 
@@ -219,7 +220,7 @@ def test_a_shard_and_its_gateway_turn_encryption_on():
 
 
 def test_a_removed_shards_gateway_closes_its_port_until_the_shard_returns():
-    with create_fleet() as fleet:
+    with create_fleet(*NO_QUARANTINE) as fleet:
         def is_listening():
             with socket.socket() as connection:
                 return connection.connect_ex((f"{fleet.network}.100", 7500)) == 0

@@ -1,11 +1,39 @@
 #include "nat/policy/pool_settings.h"
 
+#include <map>
+
 namespace ftnat::nat {
 namespace {
 
 void append_addresses(std::vector<Ipv4Prefix>& prefixes, const AddressSet& addresses) {
   if (!addresses.is_empty()) prefixes = (AddressSet(prefixes) | addresses).get_prefixes();
 }
+
+void remove_addresses(std::vector<Ipv4Prefix>& prefixes, const AddressSet& addresses) {
+  if (addresses.overlaps(AddressSet(prefixes))) prefixes = (AddressSet(prefixes) - addresses).get_prefixes();
+}
+
+// Static mappings by their address on one side.
+class MappingsBySide {
+ public:
+  MappingsBySide(const std::vector<StaticMapping>& mappings, Side side) : side_(side) {
+    for (const StaticMapping& mapping : mappings)
+      mappings_.emplace(mapping.get_endpoint(side).address, mapping);
+  }
+
+  [[nodiscard]] bool has_overlap(const StaticMapping& mapping) const {
+    const auto [first, last] = mappings_.equal_range(mapping.get_endpoint(side_).address);
+    return std::any_of(first, last, [&](const auto& entry) {
+      const StaticMapping& other = entry.second;
+      return other.contains(side_, mapping.protocol, mapping.get_endpoint(side_)) ||
+             mapping.contains(side_, other.protocol, other.get_endpoint(side_));
+    });
+  }
+
+ private:
+  const Side side_;
+  std::multimap<Ipv4Address, StaticMapping> mappings_;
+};
 
 // The pool of the class with that name, or else of the first subscribers. Empty if `running` has neither.
 std::optional<std::string> find_running_pool(const NatSettings& running, const SubscriberClass& next_class) {
@@ -31,10 +59,16 @@ std::optional<std::string> find_running_pool(const NatSettings& running, const S
 
 NatSettings keep_running_pools(NatSettings settings, const NatSettings& running, const AddressSet& retained) {
   // `running` has no pool for the others. Settings need at least one address.
-  const AddressSet kept = retained & AddressSet(running.external_prefixes);
+  const AddressSet kept =
+      (AddressSet(settings.external_prefixes) | retained) & AddressSet(running.external_prefixes);
   if (kept.is_empty() && retained.contains(AddressSet(settings.external_prefixes))) return settings;
   std::vector<Ipv4Prefix> default_prefixes =
-      (AddressSet(list_default_prefixes(settings)) - retained).get_prefixes();
+      (AddressSet(list_default_prefixes(settings)) - retained - kept).get_prefixes();
+  remove_addresses(settings.excluded_addresses, kept);
+  for (AddressPool& pool : settings.pools) {
+    remove_addresses(pool.prefixes, kept);
+    remove_addresses(pool.excluded_addresses, kept);
+  }
   append_addresses(default_prefixes, kept & AddressSet(list_default_prefixes(running)));
   append_addresses(settings.excluded_addresses, kept & AddressSet(running.excluded_addresses));
   const auto find_pool = [&](const std::string& name) {
@@ -55,8 +89,10 @@ NatSettings keep_running_pools(NatSettings settings, const NatSettings& running,
   }
   const auto has_addresses = [&](const std::string& name) {
     const auto pool = find_pool(name);
-    return pool != settings.pools.end() ? !pool->prefixes.empty()
-                                        : name == kDefaultName && !default_prefixes.empty();
+    return pool != settings.pools.end()
+               ? !AddressSet(pool->excluded_addresses).contains(AddressSet(pool->prefixes))
+               : name == kDefaultName &&
+                     !AddressSet(settings.excluded_addresses).contains(AddressSet(default_prefixes));
   };
   for (SubscriberClass& next_class : settings.classes) {
     if (has_addresses(next_class.pool)) continue;
@@ -65,6 +101,19 @@ NatSettings keep_running_pools(NatSettings settings, const NatSettings& running,
   }
   set_external_prefixes(settings, std::move(default_prefixes));
   return settings;
+}
+
+void keep_replaced_mappings(NatSettings& settings, const NatSettings& running,
+                            const std::vector<StaticMapping>& awaited) {
+  const MappingsBySide replacements(awaited, Side::kInside);
+  const MappingsBySide inside(settings.static_mappings, Side::kInside);
+  const MappingsBySide outside(settings.static_mappings, Side::kOutside);
+  const AddressSet addresses(settings.external_prefixes);
+  for (const StaticMapping& mapping : running.static_mappings) {
+    if (replacements.has_overlap(mapping) && !inside.has_overlap(mapping) && !outside.has_overlap(mapping) &&
+        addresses.contains(AddressSet({{mapping.external.address, 32}})))
+      settings.static_mappings.push_back(mapping);
+  }
 }
 
 }  // namespace ftnat::nat

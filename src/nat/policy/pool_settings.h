@@ -27,9 +27,15 @@ inline NatSettings restrict_to_addresses(NatSettings settings, const AddressSet&
   return settings;
 }
 
-// For settings whose pools await addresses, from restrict_to_addresses(). Gives the `retained` addresses of
-// its default pool the pools and exclusions that they have in `running`. A class whose pool has no address
-// keeps the pool that its subscribers have in `running`.
+// For settings whose pools await addresses, from restrict_to_addresses(). Gives each address that `running`
+// has, of those and of `retained`, the pool and the exclusion that it has there. Drops the other `retained`
+// ones. A class whose pool has no address keeps the pool that its subscribers have in `running`.
 NatSettings keep_running_pools(NatSettings settings, const NatSettings& running, const AddressSet& retained);
+
+// Adds the static mappings of `running` that those of `awaited` will replace, unless `settings` has another
+// use for their ports. Otherwise their hosts would open dynamic connections, which block the replacement.
+// Only the inside of `awaited` is read.
+void keep_replaced_mappings(NatSettings& settings, const NatSettings& running,
+                            const std::vector<StaticMapping>& awaited);
 
 }  // namespace ftnat::nat
