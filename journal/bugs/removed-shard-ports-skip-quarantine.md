@@ -9,3 +9,4 @@
 - **Test.** `FleetAgentTest.ARemovedShardsAddressesRestForTheQuarantineAlsoUnderANewController`, and the script in `tests/known_bugs`.
 - **Cost.** A shard that is removed and added again with the same addresses is down for 120 s longer, and up to twice that if the controller changes. The removed shard's own setting is gone with it, so the longest of the
   remaining shards counts. Nothing rests while an agent of 0.5.0 runs, which would enter the empty name in the catalog.
+  A rollback during a rest does that, as a run with the real 0.5.0 showed; this release drops the name again.

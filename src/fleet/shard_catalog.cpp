@@ -38,6 +38,7 @@ ShardCatalog parse_catalog(const std::string& text) try {
                        .complete_until_ms = WallTimeMs{value.at("complete_until_ms").get<std::int64_t>()}};
   for (const auto& [name, time_ms] : value.at("removal_times_ms").items())
     catalog.removal_times_ms[name] = WallTimeMs{time_ms.get<std::int64_t>()};
+  catalog.removal_times_ms.erase("");  // Release 0.5.0 takes a resting claim for a shard.
   catalog.last_member_id = value.value("last_member_id", MemberId{0});
   catalog.closed_entry_count = value.value("closed_entry_count", std::size_t{0});
   catalog.gap_end_ms = WallTimeMs{value.value("gap_end_ms", INT64_MIN)};
