@@ -94,7 +94,7 @@ Each of these changes makes the tests of its cases fail: ranking gateways by epo
 | `policed_arp_blames_owner` | `ARoutersLimitsOnArpAndOnProbesDoNotBlameTheOwner` |
 | `restarted_gateway_keeps_faulty_port` | `ARestartedGatewayThatSendsNoIpv4DoesNotKeepTheAddresses` |
 | `router_limit_degrades_lone_gateway` | `IsProtectedBehindARouterThatLimitsForwardedProbes` |
-| `two_nodes_blame_ip_filter` | `NeedNoIpv4BetweenTheNodes` |
+| `two_nodes_blame_ip_filter` | `ForwardWithoutIpv4BetweenTheNodesAndAreProtectedOnlyWithProbeAddresses` |
 
 ## A gateway that yields to a dead one
 

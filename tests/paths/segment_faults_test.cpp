@@ -146,21 +146,26 @@ TEST_P(SegmentNodes, ALowMtuMovesTheTrafficWithin250Ms) {
   EXPECT_LE(segment.measure_disruption_ms(2000), 250);
 }
 
-TEST_P(SegmentNodes, NeedNoIpv4BetweenTheNodes) {
+TEST_P(SegmentNodes, ForwardWithoutIpv4BetweenTheNodesAndAreProtectedOnlyWithProbeAddresses) {
   const auto filter_ip = [&](const SwitchPort& source, const SwitchPort& destination, const auto& frame) {
     return &source != &router.port && &destination != &router.port && is_ip_frame(frame);
   };
   inside.filter_between_ports = filter_ip;
-  ASSERT_TRUE(segment.start_group());
+  const bool has_probe_addresses = GetParam();
+  ASSERT_EQ(segment.start_group(), has_probe_addresses);
+  EXPECT_EQ(segment.measure_disruption_ms(1000), 0);
   // The filter is removed, and added to the running group.
   inside.filter_between_ports = {};
   segment.run_for(kSecondNs);
+  EXPECT_TRUE(segment.is_protected());
   inside.filter_between_ports = filter_ip;
   EXPECT_EQ(segment.measure_disruption_ms(4000), 0);
-  EXPECT_TRUE(segment.is_protected());
+  EXPECT_EQ(segment.is_protected(), has_probe_addresses);
   segment.crash_member(2);
   EXPECT_EQ(segment.measure_disruption_ms(3000), 0);
-  EXPECT_EQ(segment.get_reason(0) + segment.get_reason(1), "");
+  for (const NodeIndex node : {0, 1})
+    EXPECT_THAT(segment.get_reason(node),
+                testing::MatchesRegex(has_probe_addresses ? "" : "a link is not measured with IPv4.*"));
   segment.get_port(segment.get_owner(), Side::kInside).rx.filters = {inside.create_random_loss(0.2)};
   EXPECT_LT(segment.measure_disruption_ms(3000), 1000);
 }

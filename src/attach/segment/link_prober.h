@@ -33,6 +33,10 @@ class LinkProber {
   void send_due_probes(const std::optional<RouterAddresses>& router, bool is_owner, MonotonicNs now_ns);
 
   [[nodiscard]] const PathMeasurement& get_measurement() const { return measurement_; }
+  // Whether the measurement would miss a fault of IPv4 alone.
+  [[nodiscard]] bool lacks_ip_probes() const {
+    return !uses_ip_probes_ && std::ranges::any_of(peers_, &Peer::is_probed);
+  }
   // These four are for the SegmentHeartbeat.
   [[nodiscard]] bool has_undecided_loss() const;
   [[nodiscard]] bool uses_ip_probes() const { return uses_ip_probes_; }

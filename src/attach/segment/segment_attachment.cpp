@@ -130,6 +130,15 @@ void SegmentAttachment::update_quality(MonotonicNs now_ns) {
       now_ns);
   if (!quality_.is_degraded() && !vlan_hold_down_.get_impairment().empty())
     quality_.override_impairment(vlan_hold_down_.get_impairment());
+  // All nodes share this, so it moves no traffic, and the report still shows their other faults.
+  const auto lacks_ip_probes = [](SegmentProber& prober) {
+    return prober.get_link_prober().lacks_ip_probes();
+  };
+  if (quality_.impairment.empty() && std::ranges::any_of(probers_, lacks_ip_probes)) {
+    quality_.impairment =
+        "a link is not measured with IPv4; let the switch pass protocol 253 between the nodes, or set "
+        "probe_addresses";
+  }
 }
 
 // A heartbeat that one segment has delayed must not undo a later one from the other segment.
