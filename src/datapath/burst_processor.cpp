@@ -266,7 +266,8 @@ FramePrediction BurstProcessor::predict_frame(const Frame& frame, const packet::
   const nat::LocalVerdict verdict =
       judge_arrival(frame, packet, /*may_create=*/true, permission_.get_readable_batch(), nat::kNoSlot)
           .verdict;
-  if (verdict.kind != VerdictKind::kDecided) return {.is_held = true};
+  if (verdict.kind != VerdictKind::kDecided)
+    return {.is_held = true, .awaits_barrier = verdict.kind == VerdictKind::kRefusedUnlessStale};
   const std::uint64_t flow_hash =
       packet.kind == packet::PacketKind::kLaterFragment
           ? find_datagram_flow(state_.flow_index.compute_hash(packet::get_datagram_key(frame, packet)))

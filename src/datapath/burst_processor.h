@@ -35,6 +35,7 @@ inline std::uint64_t compute_order_hash(const nat::NatState& state, packet::Flow
 struct FramePrediction {
   bool passes_at_once = false;  // By its own verdict. It may still be held behind its flow.
   bool is_held = false;
+  bool awaits_barrier = false;  // It would be dropped, unless a read barrier shows that the rows were stale.
 };
 
 class BurstProcessor {

@@ -73,6 +73,10 @@ packet::FlowKey read_plain_syn_key(const Frame& frame) {
       packet::Protocol::kTcp, Side::kInside);
 }
 
+bool is_steady_packet(const packet::Packet& packet, const FramePrediction& prediction) {
+  return prediction.passes_at_once && packet.kind != packet::PacketKind::kFirstFragment;
+}
+
 }  // namespace
 
 LoadShedder::LoadShedder(const port::PortQueue& port, const nat::NatState& state,
@@ -232,9 +236,9 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, bool samples_held)
                                      ? state_.find_connection(keys_[index])
                                      : nat::FoundConnection{};
     if (slot != nat::kNoSlot) {
-      const bool is_steady = prediction.passes_at_once && packet.kind != packet::PacketKind::kFirstFragment;
+      const bool is_steady = is_steady_packet(packet, prediction);
       sample = {keys_[index], LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight,
-                is_from_remote_opener(version.row, frame.side)};
+                classify_remote_host(version.row, packet, is_steady)};
     } else if (!prediction.is_held && !has_plausible_source(policy, frame, packet)) {
       sample = {.weight = 1};
     }
@@ -264,11 +268,20 @@ void LoadShedder::mark_heavy_frames(std::span<const Frame> frames, std::span<con
                                     std::span<bool> is_heavy) const {
   const auto keys = std::span(keys_).first(frames.size());
   if (load_class == LoadClass::kConnection) {
-    sources.mark_heavy_openers(keys, is_heavy);
-    confirm_marks(is_heavy, [&](std::size_t index) {
-      const auto [slot, version] = state_.find_connection(keys[index]);
-      return slot != nat::kNoSlot && is_from_remote_opener(version.row, frames[index].side);
-    });
+    for (const RemoteRole role : {RemoteRole::kOpener, RemoteRole::kServer}) {
+      std::array<bool, kMaxBurstSize> is_marked{};
+      sources.mark_heavy_remote_hosts(keys, role, is_marked);
+      confirm_marks(std::span(is_marked).first(keys.size()), [&](std::size_t index) {
+        if (classes[index] != LoadClass::kOpening) return false;
+        const auto [slot, version] = state_.find_connection(keys[index]);
+        if (slot == nat::kNoSlot) return false;
+        const packet::Packet& packet = packets_[index];
+        const bool is_steady = role == RemoteRole::kOpener ||
+                               is_steady_packet(packet, processor_.predict_frame(frames[index], packet));
+        return classify_remote_host(version.row, packet, is_steady) == role;
+      });
+      std::ranges::transform(is_heavy, is_marked, is_heavy.begin(), std::bit_or());
+    }
     sources.mark_heavy_keys(keys, load_class, is_heavy);
   } else {
     std::array<packet::FlowKey, kMaxBurstSize> packet_keys;
@@ -289,6 +302,7 @@ void LoadShedder::mark_heavy_frames(std::span<const Frame> frames, std::span<con
   } else if (scope != DropScope::kAll) {
     confirm_marks(is_heavy, [&](std::size_t index) {
       const FramePrediction prediction = processor_.predict_frame(frames[index], packets_[index]);
+      if (load_class == LoadClass::kConnection && scope < DropScope::kHeld) return prediction.awaits_barrier;
       return prediction.is_held || (scope == DropScope::kHeldOrCounted && prediction.passes_at_once);
     });
   }
@@ -298,10 +312,9 @@ void LoadShedder::mark_heavy_frames(std::span<const Frame> frames, std::span<con
 std::size_t LoadShedder::drop_heavy_frames(std::span<Frame> frames, const LoadSources& sources,
                                            DropScope scope) {
   const auto get_share = [&](LoadClass load_class) {
-    const DropScope min_scope = load_class == LoadClass::kConnection ? DropScope::kHeld
-                                : load_class == LoadClass::kOther    ? DropScope::kUnconnected
-                                                                     : DropScope::kUnsolicited;
-    return scope < min_scope ? 0 : sources.get_heavy_share(load_class);
+    return load_class == LoadClass::kOther && scope == DropScope::kUnsolicited
+               ? 0
+               : sources.get_heavy_share(load_class);
   };
   constexpr std::array kClasses{LoadClass::kConnection, LoadClass::kOpening, LoadClass::kOther};
   if (std::transform_reduce(kClasses.begin(), kClasses.end(), 0.0, std::plus(), get_share) < kMinHeavyShare)

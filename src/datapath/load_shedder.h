@@ -6,8 +6,8 @@
 //   It keeps growing                    all packets                 deferred
 //   And deferral does not suffice       all packets                 refused in excess, unless those cause it
 //   The primary reports an overload     the packets that it needs   refused by the primary
-//   The barrier waits are 7/8 full      inbound ones of no connection
-//   The hold queue is 5/8 full          those without a connection  refused from 3/4, unless those fill it
+//   The barrier waits are 7/8 full      inbound ones that would be refused
+//   The hold queue is 5/8 full          also those of no connection refused from 3/4, unless those fill it
 //   It stays so, or its overflow fills  all that it would hold
 //
 // The BurstProcessor says which packets it would hold. With output_commit = "all", the frames that wait for

@@ -11,13 +11,35 @@ constexpr std::uint32_t kConnectionShareDivisor = 16;
 constexpr std::uint32_t kOpeningShareDivisor = 512;
 constexpr std::uint32_t kOtherShareDivisor = 6;
 
+// Whether an inbound `segment` answers the SYN, or is the remote host's first FIN or RST.
+bool advances_phase(const nat::TcpTracker& tracker, const packet::TcpSegment& segment) {
+  const auto get_progress = [](const nat::TcpTracker& state) {
+    return int{state.is_syn_answered()} + int{state.has_fin(Side::kOutside)} + int{state.is_reset()};
+  };
+  nat::TcpTracker next = tracker;
+  nat::ChangeBudget budget(0, 0);
+  next.track(Side::kOutside, segment, /*has_stale_readers=*/false, budget);
+  return get_progress(next) > get_progress(tracker);
+}
+
 }  // namespace
+
+RemoteRole classify_remote_host(const nat::Connection& row, const packet::Packet& packet, bool is_steady) {
+  if (packet.flow.key.side == Side::kInside) return RemoteRole::kNone;
+  const bool is_tcp = row.protocol == packet::Protocol::kTcp;
+  if (is_tcp ? row.tcp.get_opener() == Side::kOutside : row.has_flag(nat::Connection::kUnverified))
+    return RemoteRole::kOpener;
+  return is_steady || (is_tcp && advances_phase(row.tcp, packet.flow.tcp)) ? RemoteRole::kNone
+                                                                           : RemoteRole::kServer;
+}
 
 std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sample) {
   static constexpr std::array kConnectionChain{Scope::kFlow, Scope::kSubscriber};
   static constexpr std::array kRemoteOpenerChain{Scope::kFlow, Scope::kSender, Scope::kSubscriber};
+  static constexpr std::array kServerChain{Scope::kFlow, Scope::kSubscriber, Scope::kServer};
   static constexpr std::array kInboundChain{Scope::kSender, Scope::kBlock, Scope::kOutside};
-  if (sample.is_from_remote_opener) return kRemoteOpenerChain;
+  if (sample.remote_role == RemoteRole::kOpener) return kRemoteOpenerChain;
+  if (sample.remote_role == RemoteRole::kServer) return kServerChain;
   if (sample.load_class == LoadClass::kConnection) return kConnectionChain;
   return std::span(kInboundChain).first(sample.key.side == Side::kInside ? 1 : kInboundChain.size());
 }
@@ -35,7 +57,7 @@ std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sam
   if (scope == Scope::kSubscriber) return hash_(sample.subscriber, kind);
   const std::uint32_t inbound_mask = 0U - to_index(key.side);
   std::uint64_t identity = 0;
-  if (scope == Scope::kSender) {
+  if (scope == Scope::kSender || scope == Scope::kServer) {
     identity = (key.local_address.value & ~inbound_mask) | (key.remote_address.value & inbound_mask);
   } else if (scope == Scope::kBlock) {
     // A port below the blocks is of a static mapping, and stands for itself.
@@ -53,7 +75,8 @@ std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sam
 }
 
 std::uint32_t LoadSources::get_threshold(LoadClass load_class, Scope scope) const {
-  if (load_class == LoadClass::kConnection) return meter_.get_threshold(kConnectionShareDivisor);
+  if (load_class == LoadClass::kConnection && scope != Scope::kServer)
+    return meter_.get_threshold(kConnectionShareDivisor);
   if (load_class == LoadClass::kOpening && scope != Scope::kOutside)
     return meter_.get_threshold(kOpeningShareDivisor);
   return meter_.get_threshold(kOtherShareDivisor);
@@ -129,8 +152,10 @@ void LoadSources::mark_heavy_keys(std::span<const packet::FlowKey> keys, LoadCla
   mark_scope<Scope::kOutside>(keys, load_class, is_heavy);
 }
 
-void LoadSources::mark_heavy_openers(std::span<const packet::FlowKey> keys, std::span<bool> is_heavy) const {
-  mark_scope<Scope::kSender>(keys, LoadClass::kConnection, is_heavy);
+void LoadSources::mark_heavy_remote_hosts(std::span<const packet::FlowKey> keys, RemoteRole role,
+                                          std::span<bool> is_heavy) const {
+  if (role == RemoteRole::kOpener) return mark_scope<Scope::kSender>(keys, LoadClass::kConnection, is_heavy);
+  mark_scope<Scope::kServer>(keys, LoadClass::kConnection, is_heavy);
 }
 
 double LoadSources::get_heavy_share(LoadClass load_class) const {

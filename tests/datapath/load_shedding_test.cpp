@@ -489,6 +489,111 @@ TEST_F(TunnelLoadShedding, OneSubscribersTunnelsCostThoseOfItsAddressNothing) {
   });
 }
 
+// Each of 200 subscribers has opened a connection to one server.
+class ServerLoadShedding : public LoadShedding {
+ protected:
+  static constexpr Endpoint kFloodServer{{kRemoteBase + 120'000}, 443};
+
+  // Returns the external endpoint.
+  Endpoint send_outbound(const PacketSpec& spec) {
+    port_.add_arrival({build_frame(spec)});
+    run_worker({}, 0, {});
+    return read_translation({}, port_.setup_frames.back()).source;
+  }
+  void open_connections(packet::Protocol protocol) {
+    for (std::uint32_t index = 0; index < 200; ++index) {
+      PacketSpec outbound{
+          .protocol = protocol, .source = {{kInsideBase + index}, 2000}, .destination = kFloodServer};
+      replies_.push_back({.protocol = protocol,
+                          .source = kFloodServer,
+                          .destination = send_outbound(outbound),
+                          .tcp_flags = packet::kTcpSyn | packet::kTcpAck,
+                          .sequence = 500,
+                          .acknowledgment = ++outbound.sequence});
+      port_.add_arrival({build_frame(replies_.back()), Side::kOutside});
+      run_worker({}, 0, {});
+      outbound.tcp_flags = replies_.back().tcp_flags = packet::kTcpAck;
+      outbound.acknowledgment = ++replies_.back().sequence;
+      send_outbound(outbound);
+    }
+  }
+  PacketSpec& draw_reply() { return replies_[random_() % (replies_.size() - 1)]; }
+
+  std::vector<PacketSpec> replies_;
+};
+
+TEST_F(ServerLoadShedding, ItsFirstFragmentsOverloadTheWorkerAndItsSteadyPacketsPass) {
+  open_connections(packet::Protocol::kUdp);
+  check_quiet_traffic_passes({}, [&] {
+    if (random_() % 50 == 0) return Arrival{build_frame(replies_.back()), Side::kOutside, kEstablished};
+    PacketSpec spec = draw_reply();
+    spec.identification = ++serial_;
+    spec.payload = make_payload(24);
+    return Arrival{build_fragment_frame(spec, 0, 16), Side::kOutside, kHeavy};
+  });
+}
+
+TEST_F(ServerLoadShedding, ItsResetsOverloadTheWorker) {
+  open_connections(packet::Protocol::kTcp);
+  check_quiet_traffic_passes({}, [&] {
+    PacketSpec spec = draw_reply();
+    spec.tcp_flags = packet::kTcpRst;
+    return make_heavy(spec, Side::kOutside);
+  });
+}
+
+TEST_F(ServerLoadShedding, ItsOutOfWindowSegmentsLeaveBarrierWaitsForTheOthers) {
+  open_connections(packet::Protocol::kTcp);
+  const auto run_burst = [&] {
+    ++clock_.now_ns;  // After the last read barrier.
+    node_.run_until_idle();
+  };
+  for (int count = 1; count <= 4096; ++count) {
+    PacketSpec spec = draw_reply();
+    spec.sequence += 1U << 30;
+    port_.add_arrival(make_heavy(spec, Side::kOutside));
+    if (count % 64 == 0) run_burst();
+  }
+  const std::size_t held_count = node_.worker.get_held_frames().get_frame_count();
+  for (int count = 0; count < 10; ++count)
+    port_.add_arrival(
+        {build_frame({.source = kServer, .destination = {{0xCB0071FF}, draw_port()}}), Side::kOutside});
+  run_burst();
+  EXPECT_EQ(node_.worker.get_held_frames().get_frame_count(), held_count + 10);
+}
+
+// They are a third of the packets that need the primary.
+TEST_F(ServerLoadShedding, AnOverloadOfOpeningsCostsAPopularServerNoHandshakeOrFin) {
+  std::deque<PacketSpec> segments;
+  for (std::uint32_t index = 0; index < 20'000; ++index) {
+    const PacketSpec syn{.protocol = packet::Protocol::kTcp,
+                         .source = {{kInsideBase + index}, 2000},
+                         .destination = kFloodServer};
+    segments.push_back({.protocol = packet::Protocol::kTcp,
+                        .source = kFloodServer,
+                        .destination = send_outbound(syn),
+                        .tcp_flags = packet::kTcpSyn | packet::kTcpAck,
+                        .sequence = 500,
+                        .acknowledgment = syn.sequence + 1});
+  }
+  run_worker({.quiet_rate = 0, .heavy_rate = 1.4}, 60'000, [&] {
+    if (random_() % 3 != 0)
+      return make_heavy(
+          {.protocol = packet::Protocol::kTcp,
+           .source = {{kInsideBase + static_cast<std::uint32_t>(random_() % 50'000)}, draw_port()},
+           .destination = kServer});
+    PacketSpec segment = segments.front();
+    segments.pop_front();
+    const Arrival arrival{build_frame(segment), Side::kOutside, kEstablished};
+    segment.tcp_flags = packet::kTcpFin | packet::kTcpAck;
+    ++segment.sequence;
+    segments.push_back(segment);
+    return arrival;
+  });
+  EXPECT_GT(get_loss(kHeavy), 0.1);
+  EXPECT_EQ(get_loss(kEstablished), 0);
+}
+
 class FullConeLoadShedding : public LoadShedding {
  protected:
   FullConeLoadShedding()
