@@ -97,6 +97,8 @@ Report judge_run(const BenchOptions& options, const Workload& workload, Measurem
   }
   check_faults(report, workload, measurement.faults);
   check_service(report, report, {.max_outage_ms = options.max_outage_ms});
+  if (!measurement.is_overloaded_on_purpose && !options.finds_max_rate && workload.bursts.empty())
+    check_pool(report);
   if (config.replication.enabled) {
     check_avoidable_losses(report, measurement,
                            {.is_strict = workload.is_strict,

@@ -68,6 +68,18 @@ bool may_lose_packets(const Fault& fault, bool was_primary, const LossRules& rul
 
 }  // namespace
 
+void check_pool(Report& report) {
+  constexpr double kMaxRefusedShare = 0.01;  // A full address refuses a heavy subscriber in any pool.
+  const Report& nodes = report["nodes"];
+  double drop_count = 0;
+  for (const char* reason : {"address_exhausted", "pool_exhausted"})
+    drop_count += nodes["drops"].contains(reason) ? nodes["drops"][reason].get<double>() : 0;
+  if (drop_count <= kMaxRefusedShare * nodes["created_connections"].get<double>()) return;
+  add_failure(report, "pool",
+              fmt::format("the pool had no port for {} first packets; raise nat.external_address_count",
+                          format_count(drop_count)));
+}
+
 void check_service(Report& report, const Report& figures, const ServiceRules& rules) {
   Failures failures;
   check_outages(failures, figures, rules);

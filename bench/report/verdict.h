@@ -20,6 +20,9 @@ struct ServiceRules {
 // lost packets outside outages, and for unexplained refusals. `figures` may be `report` itself.
 void check_service(Report& report, const Report& figures, const ServiceRules& rules);
 
+// Adds a failure if the pool refused over 1% of the connections.
+void check_pool(Report& report);
+
 struct LossRules {
   bool is_strict = false;  // Workload::is_strict
   bool has_hot_standby = true;

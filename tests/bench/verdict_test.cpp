@@ -55,6 +55,19 @@ TEST(Verdict, OneLostPacketInAHundredThousandIsTheLimitWithoutOverload) {
   EXPECT_THAT(list_failed_checks(lossy, {}, true, true), IsEmpty());
 }
 
+TEST(Verdict, APoolThatRefusesOverOnePercentFails) {
+  const auto list_checks = [](int pool_drop_count) {
+    Report report = build_report({}, {});
+    report["nodes"]["created_connections"] = 1000;
+    report["nodes"]["drops"] = {
+        {"address_exhausted", 6}, {"pool_exhausted", pool_drop_count}, {"port_quota", 500}};
+    check_pool(report);
+    return report["failed_checks"].get<Names>();
+  };
+  EXPECT_THAT(list_checks(4), IsEmpty());
+  EXPECT_THAT(list_checks(5), ElementsAre("pool"));
+}
+
 Names list_refusal_checks(const Measurement& measurement, const RunResult& totals) {
   Report report = build_report(measurement, totals);
   check_service(report, report, {});

@@ -14,16 +14,46 @@ SWITCHOVER_RACE_ERRORS = ("no replica is caught up", "the primary is not serving
 READ_LEASE_S = 0.5
 LOSS_INTERVAL_S = 0.1
 MIN_SAMPLE_COUNT = 9
+MIN_STALL_S = 0.01
+STALL_DISTANCE_S = 0.5
 
 
-def are_counts_within_read_lease(report):
-    """A stalled link thread leaves counts unsent at a crash, but its node emits only until its lease ends."""
+def get_max_wait_s(report, start_s, end_s):
+    """The longest wait of a packet that was emitted between two times of the measured period."""
+    return max(get_samples(report, "max_latency_us", start_s, end_s), default=0) / 1e6
+
+
+def are_counts_lost_in_stalls(report):
+    """A stalled link thread leaves counts unsent at a crash, but it delays the new connections as long.
+
+    Its node emits only until its lease ends.
+    """
+    def get_stall_s(fault):
+        wait_s = get_max_wait_s(report, fault["at_s"] - READ_LEASE_S, fault["at_s"] + READ_LEASE_S)
+        return min(READ_LEASE_S, 2 * max(wait_s, (fault["outage_ms"] or 0) / 1000) + MIN_STALL_S)
+
     counters = report.get("counters")
-    crash_count = sum(fault["action"] in ("kill", "crash") for fault in report["faults"])
+    stall_s = sum(get_stall_s(fault) for fault in report["faults"] if fault["action"] in ("kill", "crash"))
     return (counters is not None and report["setup"]["output_commit"] != "all"
             and counters["extra_packets"] <= counters["allowed_extra_packets"]
             and 0 < counters["missing_packets"] - counters["allowed_missing_packets"]
-            <= crash_count * READ_LEASE_S * report["offered_pps"])
+            <= stall_s * report["offered_pps"])
+
+
+def has_loss_without_stall(report):
+    """Whether a run without a fault lost or refused a packet although no packet near it was delayed.
+
+    The ring and the hold queue outlast a stall of MIN_STALL_S. A wait for the disks delays no other packet.
+    """
+    if (report["faults"] or report["unplanned_outages"] or report["setup"]["port"] != "ring"
+            or report["full_queue_packets"] or report["nodes"]["drops"].get("disk_wait")):
+        return False
+    interval_s = report["time_series"]["interval_ms"] / 1000
+    times_s = [index * interval_s for index, count in enumerate(report["time_series"]["lost_packets"]) if count]
+    # The period's ends hide the delays beyond them.
+    return any(STALL_DISTANCE_S <= time_s <= report["duration_s"] - STALL_DISTANCE_S
+               and get_max_wait_s(report, time_s - STALL_DISTANCE_S, time_s + STALL_DISTANCE_S) < MIN_STALL_S
+               for time_s in times_s)
 
 
 def list_failed_invariants(report):
@@ -31,8 +61,10 @@ def list_failed_invariants(report):
     checks = set(report["failed_checks"]) - TIMING_CHECKS
     if not report["is_probe_complete"]:
         checks.add("resumption")
-    if "counters" in checks and are_counts_within_read_lease(report):
+    if "counters" in checks and are_counts_lost_in_stalls(report):
         checks.remove("counters")
+    if "loss" in report["failed_checks"] and has_loss_without_stall(report):
+        checks.add("loss")
     if all(failure.startswith("the switchover failed")
            and any(error in failure for error in SWITCHOVER_RACE_ERRORS)
            for failure in report["failures"] if " failed: " in failure or "did not start" in failure):

@@ -2,7 +2,7 @@
 
 import pytest
 from bench_process import FTNAT_MUTANT, BenchRun
-from report_checks import IS_QUIET_HOST, get_median_loss_count, list_failed_invariants
+from report_checks import IS_QUIET_HOST, MIN_STALL_S, get_max_wait_s, get_median_loss_count, list_failed_invariants
 
 STEADY_LOAD = "duration_s = 1.5"
 SMALL_BURST = """
@@ -38,6 +38,12 @@ def start_run(name):
     return BenchRun(workload, program=FTNAT_MUTANT, environment={"FTNAT_MUTATION": mutation})
 
 
+def has_stall(report):
+    return (get_max_wait_s(report, 0, report["duration_s"]) >= MIN_STALL_S or report["unplanned_outages"]
+            or any((fault["outage_ms"] or 0) / 1000 >= MIN_STALL_S for fault in report["faults"])
+            or report["full_queue_packets"] or report["nodes"]["drops"].get("disk_wait"))
+
+
 def wait_for_failure(name, check, reason):
     with start_run(name) as run:
         report = run.wait_for_report(expected_exit_codes=(1,))
@@ -60,6 +66,7 @@ def test_the_correct_build_passes_with_exact_counters_on_every_node():
 def test_a_build_that_drops_one_percent_of_the_packets_fails(name):
     report = wait_for_failure(name, "loss", "above 0.001%")
     assert get_median_loss_count(report) > 0
+    assert "loss" in list_failed_invariants(report) or has_stall(report)
     loss_share = report["lost_packets"] / report["valid_packets"]
     assert loss_share > 0.007 and (loss_share < 0.013 or not IS_QUIET_HOST)
 
@@ -72,7 +79,7 @@ def test_a_build_whose_replicas_skip_records_fails_without_a_fault():
 @pytest.mark.parametrize("name", ["lose_counts", "lose_counts_and_crash"])
 def test_a_build_that_loses_traffic_counts_fails(name):
     report = wait_for_failure(name, "counters", "the subscribers' counters on node")
-    assert name != "lose_counts" or "counters" in list_failed_invariants(report)
+    assert "counters" in list_failed_invariants(report) or (report["faults"] and has_stall(report))
     assert not any(report["violations"].values())
 
 

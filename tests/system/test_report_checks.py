@@ -4,15 +4,21 @@ import pytest
 from report_checks import get_median_loss_count, list_failed_invariants
 
 
-def make_report(check, failure="", action="kill", output_commit="dependency", **counters):
+def make_report(check, failure="", action="kill", output_commit="dependency", wait_ms=300, **counters):
+    """One packet is lost in the middle of 3 s, and one waits for `wait_ms` just before."""
     return {"failed_checks": [check], "failures": [failure], "is_probe_complete": True, "offered_pps": 1000,
-            "faults": [{"action": action}], "setup": {"output_commit": output_commit},
+            "faults": [{"action": action, "at_s": 1.5, "outage_ms": 5}] if action else [], "duration_s": 3,
+            "setup": {"output_commit": output_commit, "port": "ring"}, "nodes": {"drops": {}},
+            "unplanned_outages": [], "full_queue_packets": 0,
+            "time_series": {"interval_ms": 100, "lost_packets": [0] * 15 + [1] + [0] * 14,
+                            "max_latency_us": [100] * 14 + [wait_ms * 1000] + [100] * 15},
             "counters": {"missing_packets": 510, "allowed_missing_packets": 10, "extra_packets": 0,
                          "allowed_extra_packets": 0, **counters}}
 
 
 @pytest.mark.parametrize("report", [
     make_report("outage"), make_report("loss"), make_report("resumption"), make_report("counters"),
+    make_report("loss", action=None, wait_ms=10), make_report("counters", wait_ms=1, missing_packets=29),
     make_report("faults", "the switchover failed: no replica is caught up and could forward")])
 def test_a_check_of_timing_is_no_invariant(report):
     assert list_failed_invariants(report) == []
@@ -22,6 +28,8 @@ def test_a_check_of_timing_is_no_invariant(report):
     make_report("violations"), make_report("replay"), make_report("a_new_check"),
     make_report("resumption") | {"is_probe_complete": False},
     make_report("counters", missing_packets=511),
+    make_report("counters", wait_ms=1, missing_packets=31),
+    make_report("loss", action=None, wait_ms=9),
     make_report("counters", missing_packets=10),  # Only the bytes differ.
     make_report("counters", extra_packets=1),
     make_report("counters", action="pause"),
