@@ -584,7 +584,7 @@ TEST_F(ServerLoadShedding, AnOverloadOfOpeningsCostsAPopularServerNoHandshakeOrF
            .destination = kServer});
     PacketSpec segment = segments.front();
     segments.pop_front();
-    const Arrival arrival{build_frame(segment), Side::kOutside, kEstablished};
+    Arrival arrival{build_frame(segment), Side::kOutside, kEstablished};
     segment.tcp_flags = packet::kTcpFin | packet::kTcpAck;
     ++segment.sequence;
     segments.push_back(segment);

@@ -45,11 +45,12 @@ def has_loss_without_stall(report):
 
     The ring and the hold queue outlast a stall of MIN_STALL_S. A wait for the disks delays no other packet.
     """
-    if (report["faults"] or report["unplanned_outages"] or report["setup"]["port"] != "ring"
+    if (report.get("setup", {}).get("port") != "ring" or report["faults"] or report["unplanned_outages"]
             or report["full_queue_packets"] or report["nodes"]["drops"].get("disk_wait")):
         return False
-    interval_s = report["time_series"]["interval_ms"] / 1000
-    times_s = [index * interval_s for index, count in enumerate(report["time_series"]["lost_packets"]) if count]
+    series = report["time_series"]
+    times_s = [index * series["interval_ms"] / 1000
+               for index, count in enumerate(series["lost_packets"]) if count]
     # The period's ends hide the delays beyond them.
     return any(STALL_DISTANCE_S <= time_s <= report["duration_s"] - STALL_DISTANCE_S
                and get_max_wait_s(report, time_s - STALL_DISTANCE_S, time_s + STALL_DISTANCE_S) < MIN_STALL_S

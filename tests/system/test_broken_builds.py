@@ -2,7 +2,8 @@
 
 import pytest
 from bench_process import FTNAT_MUTANT, BenchRun
-from report_checks import IS_QUIET_HOST, MIN_STALL_S, get_max_wait_s, get_median_loss_count, list_failed_invariants
+from report_checks import (IS_QUIET_HOST, MIN_STALL_S, get_max_wait_s, get_median_loss_count,
+                           list_failed_invariants)
 
 STEADY_LOAD = "duration_s = 1.5"
 SMALL_BURST = """
