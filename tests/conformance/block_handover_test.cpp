@@ -10,6 +10,7 @@ namespace {
 class BlockHandover : public Conformance {
  protected:
   static constexpr std::uint16_t kInheritedEndPort = nat::kFirstDynamicPort + 40 * 1024;
+  static constexpr std::uint32_t kHolderOffset = 50;
 
   // The address has 63 blocks, of which the previous group held a part of the first 40, in blocks of its own
   // size.
@@ -19,8 +20,11 @@ class BlockHandover : public Conformance {
     start_nat();
     std::vector<nat::NatEvent> holdings;
     for (std::uint16_t port = nat::kFirstDynamicPort + 1000; port < kInheritedEndPort; port += 2048)
-      holdings.push_back(
-          {0, kSubscriberA.address, kFirstExternal, port, static_cast<std::uint16_t>(port + 63)});
+      holdings.push_back({0,
+                          {kSubscriberA.address.value + kHolderOffset},
+                          kFirstExternal,
+                          port,
+                          static_cast<std::uint16_t>(port + 63)});
     get_state().pool.inherit_holdings(holdings);
   }
 
@@ -54,7 +58,7 @@ class BlockHandover : public Conformance {
 };
 FTNAT_INSTANTIATE_PATHS(BlockHandover);
 
-TEST_P(BlockHandover, ANewGroupTakesAnInheritedBlockOnlyInPlaceOfARefusal) {
+TEST_P(BlockHandover, ANewGroupGivesAnInheritedBlockOnlyToItsHolder) {
   start_new_group();
   // The spare blocks of other subscribers have to give way first.
   for (std::uint32_t subscriber = 100; subscriber < 160; ++subscriber)
@@ -63,7 +67,36 @@ TEST_P(BlockHandover, ANewGroupTakesAnInheritedBlockOnlyInPlaceOfARefusal) {
   EXPECT_EQ(count_inherited_blocks(0, 5), 0U);
   EXPECT_EQ(get_state().pool.count_spare_blocks(0), 11U) << "each mapping restores that tenth";
   EXPECT_EQ(count_inherited_blocks(5, 18), 0U);
+  EXPECT_EQ(send(make_udp({{kSubscriberA.address.value + 23}, 5000}, kServer)), "pool_exhausted+icmp");
+  EXPECT_EQ(count_inherited_blocks(kHolderOffset, 1), 1U);
+  advance_seconds(120);
   EXPECT_EQ(count_inherited_blocks(23, 10), 10U);
+  check_replay();
+}
+
+TEST_P(BlockHandover, EachHolderOfAFullPoolGetsItsOwnBlockAgain) {
+  constexpr std::uint32_t kAddressCount = 8;
+  constexpr std::uint16_t kBlockSize = 16'128;
+  settings.port_block_size = kBlockSize;
+  settings.external_prefixes = {{kFirstExternal, 29}};
+  start_nat();
+  std::vector<nat::NatEvent> holdings;
+  for (std::uint32_t index = 0; index < 4 * kAddressCount; ++index) {
+    const auto first_port = static_cast<std::uint16_t>(nat::kFirstDynamicPort + index % 4 * kBlockSize);
+    holdings.push_back({0,
+                        {kSubscriberA.address.value + index},
+                        {kFirstExternal.value + index / 4},
+                        first_port,
+                        static_cast<std::uint16_t>(first_port + kBlockSize - 1)});
+  }
+  get_state().pool.inherit_holdings(holdings);
+  EXPECT_EQ(send(make_udp({{kSubscriberA.address.value + 40}, 5000}, kServer)), "pool_exhausted+icmp");
+  for (const nat::NatEvent& holding : holdings) {
+    const Endpoint external = deliver(make_udp({holding.inside_address, 5000}, kServer)).source;
+    EXPECT_EQ(external.address, holding.external_address);
+    EXPECT_THAT(external.port,
+                testing::AllOf(testing::Ge(holding.first_port), testing::Le(holding.last_port)));
+  }
   check_replay();
 }
 

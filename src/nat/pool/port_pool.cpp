@@ -512,8 +512,18 @@ bool PortPool::is_free(std::uint32_t block) const {
 void PortPool::inherit_holdings(std::span<const NatEvent> holdings) {
   for (const NatEvent& holding : holdings) {
     if (holding.last_port < kFirstDynamicPort) continue;
-    inherited_ports_[holding.external_address].push_back(
-        {std::max<std::uint16_t>(holding.first_port, kFirstDynamicPort), holding.last_port});
+    const unsigned port_count = holding.last_port - holding.first_port + 1U;
+    const unsigned size = holding.assigned_block_size != 0 ? holding.assigned_block_size : port_count;
+    for (unsigned index = 0; index < port_count / size; ++index) {
+      const unsigned first_port = holding.first_port + index * size;
+      const SubscriberName holder = holding.assigned_block_size != 0
+                                        ? SubscriberName(Ipv4Address{holding.inside_address.value + index})
+                                        : holding.get_subscriber();
+      inherited_ports_[holding.external_address].push_back(
+          {static_cast<std::uint16_t>(std::max<unsigned>(first_port, kFirstDynamicPort)),
+           static_cast<std::uint16_t>(first_port + size - 1), holder});
+      inherited_addresses_.emplace(holder, holding.external_address);
+    }
   }
   if (policy_ != nullptr) list_inherited_blocks();
 }
@@ -527,7 +537,7 @@ void PortPool::list_inherited_blocks() {
     const Range& range = find_address_range(*index);
     std::vector<std::uint64_t>& bits = bits_by_index[*index];
     bits.resize(range.words_per_address);
-    for (const auto [first_port, last_port] : port_ranges) {
+    for (const auto& [first_port, last_port, holder] : port_ranges) {
       const std::uint32_t end_offset =
           std::min((last_port - kFirstDynamicPort) / range.block_size + 1, range.blocks_per_address);
       for (std::uint32_t offset = (first_port - kFirstDynamicPort) / range.block_size; offset < end_offset;
@@ -565,6 +575,36 @@ std::uint32_t PortPool::find_uninherited_block(std::uint32_t address_index, std:
   return block != kNoIndex ? block
                            : find_free_block_in(address_index, 0, get_blocks_per_address(address_index), hash,
                                                 is_uninherited);
+}
+
+std::uint32_t PortPool::find_own_inherited_block(std::uint32_t address_index, SubscriberName holder) const {
+  const auto entry = inherited_ports_.find(policy_->get_address(address_index));
+  if (entry == inherited_ports_.end()) return kNoIndex;
+  const std::vector<InheritedPorts>& holdings = entry->second;
+  const std::uint32_t block_size = get_address_block_size(address_index);
+  for (const InheritedPorts& own : holdings) {
+    if (own.holder != holder) continue;
+    const std::uint32_t end_offset =
+        std::min((own.last_port - kFirstDynamicPort) / block_size + 1, get_blocks_per_address(address_index));
+    for (std::uint32_t offset = (own.first_port - kFirstDynamicPort) / block_size; offset < end_offset;
+         ++offset) {
+      const std::uint32_t block = get_first_block(address_index) + offset;
+      // The previous group may have had smaller blocks.
+      const auto is_shared = [&](const InheritedPorts& other) {
+        return other.holder != holder && other.first_port <= get_last_port(block) &&
+               other.last_port >= get_first_port(block);
+      };
+      if (offset >= policy_->count_assigned_blocks(address_index) && is_free(block) &&
+          std::none_of(holdings.begin(), holdings.end(), is_shared))
+        return block;
+    }
+  }
+  return kNoIndex;
+}
+
+std::optional<std::uint32_t> PortPool::find_inherited_address(SubscriberName holder) const {
+  const auto entry = inherited_addresses_.find(holder);
+  return entry == inherited_addresses_.end() ? std::nullopt : policy_->find_address_index(entry->second);
 }
 
 bool PortPool::is_port_used(std::uint32_t block, std::uint16_t port) const {

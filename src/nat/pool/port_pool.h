@@ -40,9 +40,8 @@ struct AddressUsage {
   std::uint32_t static_block_count;            // Those of static mappings, and each QuarantinedBlock.
   Relaxed<Tick> next_scan_tick;                // Rate-limits reclaim_blocks().
   Relaxed<std::uint32_t> idle_assigned_count;  // Its assigned blocks (assignment.h) that have no owner.
-  std::atomic<std::uint32_t>
-      portless_count;  // Its rows of ConnectionKind::kSharedPortless. Relaxed: as the two above.
-  std::array<std::uint8_t, 4> padding;  // Gives each address its own cache line.
+  std::atomic<std::uint32_t> portless_count;   // Its rows that hold a remote host. Relaxed: as the two above.
+  std::array<std::uint8_t, 4> padding;         // Gives each address its own cache line.
 };
 
 class PortPool : private BlockLayout {
@@ -60,9 +59,9 @@ class PortPool : private BlockLayout {
   // that were already active in `previous`, and not deferred at `now`. It is local to the primary.
   void defer_added_addresses(const Policy& previous, GroupTimeMs now, GroupTimeMs end_ms);
   [[nodiscard]] bool has_deferred_addresses(GroupTimeMs now) const { return now < deferral_end_ms_; }
-  // A new group *inherits* the blocks that overlap these holdings of the previous one, and avoids them during
-  // its first port_block_quarantine. They are local to a node, so the choice of a block is then an input. No
-  // writer has run yet.
+  // A new group *inherits* the blocks that overlap these holdings of the previous one, and gives them to no
+  // other subscriber during its first port_block_quarantine. They are local to a node, so the choice of a
+  // block is then an input. No writer has run yet.
   void inherit_holdings(std::span<const NatEvent> holdings);
   void prefault(const Policy& policy) const;  // Leaves out the retired addresses.
   void clear();
@@ -148,6 +147,12 @@ class PortPool : private BlockLayout {
   [[nodiscard]] bool is_free(std::uint32_t block) const;  // The caller holds the lock of its address.
   // find_free_block(), but not a block of the previous group.
   [[nodiscard]] std::uint32_t find_uninherited_block(std::uint32_t address_index, std::uint64_t hash);
+  // A free block of the address that only `holder` had in the previous group, or kNoIndex. Under the same
+  // lock.
+  [[nodiscard]] std::uint32_t find_own_inherited_block(std::uint32_t address_index,
+                                                       SubscriberName holder) const;
+  // An address on which `holder` had a block in the previous group.
+  [[nodiscard]] std::optional<std::uint32_t> find_inherited_address(SubscriberName holder) const;
   // In a group's first port_block_quarantine, unless a recovery's quarantine is active.
   [[nodiscard]] static bool avoids_inherited_blocks(const Policy& policy, GroupTimeMs now);
   // The avoided ones. They count as used for the spare limit, so that mappings find other free blocks.
@@ -248,6 +253,12 @@ class PortPool : private BlockLayout {
     alignas(kCacheLineBytes) std::atomic<std::uint64_t> allocated_port_count{0};
   };
 
+  struct InheritedPorts {
+    std::uint16_t first_port;
+    std::uint16_t last_port;
+    SubscriberName holder;
+  };
+
   // The most that any layout since the last clear() has had, including those of undone policies.
   struct Extent {
     std::uint32_t address_count = 0;
@@ -315,7 +326,8 @@ class PortPool : private BlockLayout {
   std::vector<PoolUsage> pools_;
   GroupTimeMs deferral_end_ms_ = 0;
   std::vector<bool> is_deferred_;  // By address index. It may be shorter.
-  std::map<Ipv4Address, std::vector<PortRange>> inherited_ports_;
+  std::map<Ipv4Address, std::vector<InheritedPorts>> inherited_ports_;
+  std::map<SubscriberName, Ipv4Address> inherited_addresses_;
   // By address index, as BlockBits::used. Those are of the address's block size.
   std::map<std::uint32_t, std::vector<std::uint64_t>> inherited_bits_;
   Extent extent_;
