@@ -23,7 +23,7 @@ Pinning every such RST would trade one bug for a worse one. By calculation, a no
 | Reclaim pinned rows only at 97% | Not built. It narrows the bug and does not fix it |
 | A share of the table | Not built. It protects neither a small pool nor a subscriber's quota |
 | Ask the subscriber with a keepalive | Not built. It needs a new kind of emitted packet, and a sleeping host does not answer |
-| **The RSTs of the latest 256 ticks that have any** | Chosen. That is 32 s of RSTs beside the 135 to 270 s that confirmed ones hold by default, in the table, on each address and for each subscriber alike. It needs no count, since each row has its tick. `RepeatedFailuresPinOnlyTheLatestResets` |
+| **The RSTs of the latest 256 ticks that have any** | Chosen. That is 32 s of RSTs beside the 135 to 270 s that confirmed ones hold by default, in the table, on each address and for each subscriber alike. It needs no count, since each row has its tick. [Removed later](pinned-connection-ends.md), since it ends a live connection |
 
 ## A stalled scan
 

@@ -11,4 +11,4 @@
 ## Why RSTs outside the windows are still demoted
 
 A confirmed RST's time is computed from the row's deadline. That is too early if the connection was within `tcp_transitory` of its idle timeout, since a RST extends no deadline. It is also wrong if a reload has changed the timeout since, and too late if the subscriber has sent data since.
-Skipping such a row would end a live connection even while there is room. Unpinned, it ends only while room is short, as at format level 0. That remaining case is known from reading, and has no test.
+Skipping such a row would end a live connection even while there is room. Unpinned, it ends only while room is short, as at format level 0. That remaining case was [fixed later](pinned-connection-ends.md).

@@ -4,6 +4,9 @@
 // refute a RST (datapath/segment_verifier.h). If it fails first, nobody knows which RSTs were stray ones. So
 // the primary *demotes* every RST from one lease before the peer's silence until its lease has ended: see
 // StateHost::demote_resets(). Every node keeps track, since the primary may be the one that fails.
+//
+// A peer that was only paused or cut off reports its segments when it returns. The RSTs since the start of
+// the youngest process are then *reported*, and need no pin.
 #pragma once
 
 #include <deque>
@@ -47,6 +50,9 @@ class LostReportDetector {
   };
 
   void observe_group_clock(bool is_serving);
+  [[nodiscard]] bool has_reported(const WatchedPeer& watched) const;
+  // Returns whether it now covers the end of a failure's window for which no request was made yet.
+  bool extend_reported_window(bool has_primary);
   void watch_peer(NodeIndex peer);
   void add_sample(WatchedPeer& watched) const;
   void record_failure(const WatchedPeer& watched);
@@ -55,6 +61,10 @@ class LostReportDetector {
   const Membership& membership_;
   std::array<WatchedPeer, kGroupSize> watched_peers_;
   std::optional<Failure> failure_;
+  std::array<std::uint64_t, kGroupSize> reported_nonces_{};  // The peers' incarnations in reported_window_.
+  FailureWindow reported_window_{GroupTimeMs{UINT64_MAX}, 0, /*is_reported=*/true};
+  // The ends of the oldest and the latest failure's windows whose pins may remain.
+  std::optional<std::pair<GroupTimeMs, GroupTimeMs>> pinned_ends_ms_;
   MonotonicNs group_clock_ns_ = 0;   // The last value that a primary had. 0: none is known.
   MonotonicNs clock_change_ns_ = 0;  // GroupContext::now_ns when group_clock_ns_ last changed.
 };

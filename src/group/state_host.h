@@ -37,7 +37,10 @@ struct HostBacklog {
 struct FailureWindow {
   GroupTimeMs first_ms = 0;
   GroupTimeMs last_ms = 0;
+  // The opposite: every node that ran then has reported its segments since. It overrides other windows.
+  bool is_reported = false;
 
+  [[nodiscard]] bool contains(GroupTimeMs time_ms) const { return first_ms <= time_ms && time_ms <= last_ms; }
   bool operator==(const FailureWindow&) const = default;
 };
 
@@ -131,7 +134,7 @@ class StateHost {
   virtual void set_syncs_awaited(bool are_awaited) = 0;
   // On a writable primary: a failed peer may have passed a segment that refutes a RST from first_batch on.
   // The host gives those connections an unconfirmed RST, unless the epoch ends first. It pins only those
-  // whose RST is in one of `windows`.
+  // whose RST is in one of `windows`, and unpins those of a reported one.
   virtual void demote_resets(BatchIndex first_batch, std::span<const FailureWindow> windows) = 0;
   // On the primary: `body` follows the RequestsHeader of a message from `peer`.
   virtual void handle_requests(NodeIndex peer, Bytes body) = 0;

@@ -3,11 +3,9 @@
 // a connection survives if its hosts kept it.
 //
 // From format level 1 it also *pins* the rows whose RST is in a failure's window, which then stay even if
-// room is short. Most of them are dead, so a node that fails repeatedly must not fill the table with them:
-// only the RSTs of the latest kMaxPinnedTickCount ticks that have any stay pinned.
+// room is short. Only evidence ends a pin: a segment of the connection, or the failed node's own reports.
 #pragma once
 
-#include <set>
 #include <span>
 #include <vector>
 
@@ -18,8 +16,6 @@ namespace ftnat::primary {
 
 class ResetDemoter final : public Task {
  public:
-  // 32 s, of which a failure takes about 2. A confirmed RST keeps its row for 135 s or more by default.
-  static constexpr std::size_t kMaxPinnedTickCount = 256;
   static constexpr MonotonicNs kMaxStepIntervalNs = 100 * kMillisecondNs;
 
   explicit ResetDemoter(LogWriter& writer) : writer_(writer) {}
@@ -36,15 +32,14 @@ class ResetDemoter final : public Task {
     Epoch epoch = 0;
     BatchIndex first_batch = 0;
     std::uint32_t next_slot = 0;
-    std::set<nat::Tick> pinned_ticks;  // The latest kMaxPinnedTickCount of the slots so far.
-    // Of this pass and of the previous one: the rows with an earlier tick exceed the limit.
-    nat::Tick next_min_tick = 0;
-    nat::Tick min_tick = 0;
+    // A request does not restart a running scan, which then ends with the slots below this one.
+    std::uint32_t wrap_slot = 0;
+    std::uint32_t end_slot = UINT32_MAX;
     std::vector<group::FailureWindow> windows;
   };
 
   // Returns false if the slot must be visited again.
-  static bool visit_slot(Scan& scan, nat::Executor& executor, GroupTimeMs now_ms);
+  static bool visit_slot(const Scan& scan, nat::Executor& executor, GroupTimeMs now_ms);
 
   LogWriter& writer_;
   std::atomic<BatchIndex> requested_batch_{0};  // 0: none. A later request covers an earlier one.

@@ -55,12 +55,16 @@ class StaleRowTest : public MemberTest {
     return send_segment(Side::kInside, kTcpAck, 1001, 2001, node);
   }
 
+  void edit_settings(const auto& edit) {
+    nat::NatSettings settings = get_process(0).get_components().state.get_policy().get_settings();
+    edit(settings);
+    get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
+  }
+
   // Returns whether the connection outlives the reclaim of unconfirmed RSTs.
   bool survives_lost_ack_at_quota(std::uint32_t reset_sequence) {
     establish_connection();
-    nat::NatSettings settings = get_process(0).get_components().state.get_policy().get_settings();
-    settings.max_connections_per_subscriber = 1;
-    get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
+    edit_settings([](nat::NatSettings& settings) { settings.max_connections_per_subscriber = 1; });
     world_.scheduler.run_for(kSecondNs);
     get_process(1).stall_tasks("replay", 8 * kRoundNs);
     EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, reset_sequence, 0));
@@ -283,9 +287,83 @@ TEST_F(StaleRowTest, ExpectedFailureAtLevelZeroALostChallengeAckEndsAConnectionW
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_established), "is_established");
 }
 
-TEST_F(StaleRowTest, RepeatedFailuresPinOnlyTheLatestResets) {
-  constexpr std::size_t kPinnedCount = primary::ResetDemoter::kMaxPinnedTickCount;
-  constexpr std::size_t kFlowCount = kPinnedCount + 8;
+TEST_F(StaleRowTest, AResetNearTheIdleTimeoutIsPinned) {
+  transitory_timeout_ms_ = 39'000;
+  establish_connection();
+  world_.scheduler.run_for(4500 * kMillisecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_FALSE(has_unconfirmed_reset(0));
+  get_process(1).crash();
+  world_.scheduler.run_for(2 * kSecondNs);
+  EXPECT_TRUE(is_row_pinned(2));
+}
+
+TEST_F(StaleRowTest, AResetBeforeAReloadOfTheTimeoutsIsPinned) {
+  transitory_timeout_ms_ = 10'000;
+  establish_connection();
+  world_.scheduler.run_for(15 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  edit_settings([](nat::NatSettings& settings) { settings.timeouts.tcp_transitory_ms = 20'000; });
+  run_rounds(4);
+  get_process(1).crash();
+  world_.scheduler.run_for(2 * kSecondNs);
+  EXPECT_TRUE(is_row_pinned(2));
+}
+
+TEST_F(StaleRowTest, AReloadOfTheTimeoutsDoesNotHideALateReport) {
+  transitory_timeout_ms_ = 10'000;
+  establish_connection();
+  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  edit_settings([](nat::NatSettings& settings) { settings.timeouts.tcp_transitory_ms = 9950; });
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+// The parameter is the paused node.
+class ReturnedNodeTest : public StaleRowTest, public testing::WithParamInterface<NodeIndex> {};
+
+TEST_P(ReturnedNodeTest, ItsReportsEndThePin) {
+  establish_connection();
+  world_.scheduler.run_for(4 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  get_process(GetParam()).pause(2 * kSecondNs);
+  world_.scheduler.run_for(1900 * kMillisecondNs);
+  EXPECT_TRUE(is_row_pinned(2));
+  world_.scheduler.run_for(3 * kSecondNs);
+  EXPECT_FALSE(is_row_pinned(2));
+}
+
+TEST_P(ReturnedNodeTest, ItsReportsDoNotEndThePinOfAnotherNodesCrash) {
+  establish_connection();
+  world_.scheduler.run_for(4 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  restart_node(2);
+  ASSERT_TRUE(world_.run_until([&] { return world_.is_protected(); }, kSecondNs));
+  get_process(GetParam()).pause(kSecondNs);
+  world_.scheduler.run_for(6 * kSecondNs);
+  EXPECT_TRUE(is_row_pinned(2));
+  if (!get_status(2).is_serving) switch_primary(2);
+  world_.scheduler.run_for(3 * kSecondNs);
+  EXPECT_TRUE(is_row_pinned(2));
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReturnedNodeTest, testing::Values(0, 1));
+
+TEST_F(StaleRowTest, ANodeThatKeepsPausingLeavesNoOldPins) {
+  establish_connection();
+  world_.scheduler.run_for(4 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  for (int count = 0; count < 4; ++count) {
+    get_process(1).pause(500 * kMillisecondNs);
+    world_.scheduler.run_for(1500 * kMillisecondNs);
+  }
+  EXPECT_TRUE(has_unconfirmed_reset(2));
+  EXPECT_FALSE(is_row_pinned(2));
+}
+
+TEST_F(StaleRowTest, RepeatedFailuresEndNoEarlierPin) {
+  constexpr std::size_t kFlowCount = 264;
   start_idle_group(/*established_timeout_ms=*/1'000'000);
   node::NodeComponents& components = get_process(0).get_components();
   for (std::size_t index = 0; index < kFlowCount; ++index) {
@@ -301,7 +379,7 @@ TEST_F(StaleRowTest, RepeatedFailuresPinOnlyTheLatestResets) {
     const nat::Connection row =
         get_process(2).get_components().state.find_connection(flow_.get_outbound_key()).version.row;
     EXPECT_TRUE(row.has_unconfirmed_reset) << index;
-    EXPECT_EQ(row.is_pinned != 0, index >= kFlowCount - kPinnedCount) << index;
+    EXPECT_TRUE(row.is_pinned) << index;
   }
 }
 
