@@ -60,3 +60,9 @@ even if nothing was lost.
   Blocks that the other two take during an earlier such quarantine are in the upper half, and can still be taken again.
 
 `ftnat lookup` calls the time of the cut uncertain. If either of the other disks survives, `ftnat recover` with it knows those ports.
+
+### Is the remaining case a bug?
+
+Row 1.2 of the round's list asks three things of a recovery from one state: avoid the likely ports in every kind of pool, keep serving, and report that P3 is not assured. All three hold (`UnknownPorts.*`, `has_unknown_ports` in the status, `ftnat_pool_has_unknown_ports`).
+The three steps above show that a survivor which keeps serving binds a live port in some run at any fill, so the case is a limit. Only its threshold is a choice. The two sides need disjoint blocks without talking, so no order helps once their needs together exceed the address, which for equal needs is at 50%.
+Between 30% and 50%, the prototype bought that with predictable blocks and with refusals after every such recovery. Remote hosts of GRE and ESP have no order at all, since the subscriber chooses them.

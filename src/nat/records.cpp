@@ -166,7 +166,11 @@ Bytes finish_state_record(RecordType type, GroupTimeMs time_ms, std::size_t row_
       header.has_key()
           ? view.get_key(state.get_numbering())
           : state.connections.load(part.slot).row.get_key(static_cast<Side>(header.parts.has_outside_key));
-  if (!has_tcp_segment(record.type, record.input)) return packet::has_valid_protocol(record.input.key);
+  if (!has_tcp_segment(record.type, record.input)) {
+    return packet::has_valid_protocol(record.input.key) ||
+           ((record.type == RecordType::kRemoteHostRest || record.type == RecordType::kExpiry) &&
+            packet::is_shareable_protocol(record.input.key.protocol));
+  }
   if (trailer.row_record_bytes + get_segment_bytes(trailer) + sizeof trailer > bytes.size()) return false;
   const auto [sequence, last_word, acknowledgment] =
       load_unaligned<SegmentWords>(&bytes[trailer.row_record_bytes]);

@@ -32,6 +32,9 @@ enum class RecordType : std::uint8_t {
   kHostBinding = 13,
   kPcpMap = 14,   // Creates, renews or deletes the ConnectionKind::kPcpMapping with this key.
   kPcpPeer = 15,  // Refreshes the connection with this key.
+  // From format level 1. Inserts or prolongs the ConnectionKind::kRemoteHostRest with this inside key. The
+  // record's time is its deadline.
+  kRemoteHostRest = 16,
   // Unordered.
   kTraffic = 6,  // A TrafficHeader and its entries.
   kNotice = 7,   // A NoticeRecord.
@@ -45,7 +48,7 @@ constexpr bool is_state_record(std::uint8_t type) {
     return type >= static_cast<std::uint8_t>(first) && type <= static_cast<std::uint8_t>(last);
   };
   return is_between(RecordType::kPacket, RecordType::kReportedReservation) ||
-         is_between(RecordType::kReservation, RecordType::kPcpPeer);
+         is_between(RecordType::kReservation, RecordType::kRemoteHostRest);
 }
 
 // Whether a state record of this type has a packet's or a connection's key.

@@ -67,11 +67,15 @@ void AddressRelease::end_connection(nat::Executor& executor, std::uint32_t slot,
   if (row.protocol == packet::Protocol::kNone) return;
   const auto index = policy_->find_address_index(row.get_local_endpoint(Side::kOutside).address);
   if (!index || !std::ranges::binary_search(address_indexes_, *index)) return;
-  last_batch_ = std::max(last_batch_, executor.execute({.type = nat::RecordType::kTermination,
-                                                        .subscriber = row.subscriber,
-                                                        .input = {row.get_key(Side::kInside)},
-                                                        .predicted_slot = slot,
-                                                        .time_ms = now_ms}));
+  // A remote host's rest is revoked like a block's.
+  const bool is_rest = row.kind == nat::ConnectionKind::kRemoteHostRest;
+  last_batch_ =
+      std::max(last_batch_,
+               executor.execute({.type = is_rest ? nat::RecordType::kExpiry : nat::RecordType::kTermination,
+                                 .subscriber = row.subscriber,
+                                 .input = {row.get_key(Side::kInside)},
+                                 .predicted_slot = slot,
+                                 .time_ms = is_rest ? GroupTimeMs{row.deadline_ms} : now_ms}));
 }
 
 }  // namespace ftnat::primary

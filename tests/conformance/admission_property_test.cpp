@@ -23,7 +23,7 @@ class AdmissionProperty : public Stateful {
     recent_packets_.clear();
     externals_ = {kForward, kSecondForward};
     layout.max_connections = 400;
-    layout.format_level = seed % 4 == 3 ? 0 : 1;
+    layout.format_level = read_environment_number("FTNAT_FORMAT_LEVEL", seed % 4 == 3 ? 0 : 1);
     draw_settings();
     start_nat(seed);
     for (int round = 0; round < 40 && !HasFailure(); ++round) {

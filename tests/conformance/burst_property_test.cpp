@@ -395,7 +395,9 @@ class BurstProperty : public testing::TestWithParam<std::uint64_t> {
   }
 
   const std::uint64_t seed_ = GetParam();
-  const nat::NatLayout layout_ = {.max_connections = 1000};
+  const nat::NatLayout layout_ = {.max_connections = 1000,
+                                  .format_level = static_cast<nat::FormatLevel>(
+                                      read_environment_number("FTNAT_FORMAT_LEVEL", seed_ % 4 == 3 ? 0 : 1))};
   const bool has_features_ = seed_ >= kFirstFeatureSeed;
   nat::NatSettings settings_ = make_burst_settings(seed_);
   std::mt19937_64 random_{seed_};

@@ -202,12 +202,14 @@ class MappingProperty : public Stateful {
     return std::nullopt;
   }
 
-  [[nodiscard]] bool is_remote_host_taken(Protocol protocol, Ipv4Address address, Endpoint remote) const {
+  [[nodiscard]] bool is_remote_host_taken(const PacketSpec& request, Ipv4Address address) const {
+    const Protocol protocol = request.protocol;
+    const Endpoint remote = request.destination;
     return find_flow(protocol, {address}, remote) ||
            std::ranges::any_of(resting_flows_, [&](const auto& entry) {
              const auto& [key, flow] = entry;
              return std::get<0>(key) == protocol && flow.external.address == address &&
-                    std::get<2>(key) == remote;
+                    std::get<1>(key) != request.source && std::get<2>(key) == remote;
            });
   }
 
@@ -218,15 +220,14 @@ class MappingProperty : public Stateful {
     for (const std::uint32_t index : {0, 1}) {
       const Ipv4Address address{get_pool(subscriber).address.value + index};
       if (!may_use_address(subscriber, address)) continue;
-      allowed_verdicts.insert(
-          is_remote_host_taken(request.protocol, address, request.destination) ? "remote_in_use" : "pass");
+      allowed_verdicts.insert(is_remote_host_taken(request, address) ? "remote_in_use" : "pass");
     }
     const std::string verdict = send(request);
     EXPECT_TRUE(allowed_verdicts.contains(verdict)) << verdict;
     covered_cases.insert("GRE or ESP: " + verdict);
     if (verdict != "pass") return false;
     EXPECT_TRUE(may_use_address(subscriber, received.source.address));
-    EXPECT_FALSE(is_remote_host_taken(request.protocol, received.source.address, request.destination));
+    EXPECT_FALSE(is_remote_host_taken(request, received.source.address));
     known_externals_.push_back(received.source);
     return true;
   }
@@ -238,13 +239,12 @@ class MappingProperty : public Stateful {
     if (const auto flow = flows_.find(key); flow != flows_.end()) {
       if (request.protocol == Protocol::kTcp) return;  // tcp_property_test.cpp covers later segments.
       EXPECT_EQ(deliver(request).source, flow->second.external);
-    } else if (const auto resting = resting_flows_.extract(key)) {
-      covered_cases.insert("GRE or ESP to a resting host");
-      EXPECT_EQ(deliver(request).source, resting.mapped().external);
     } else if (has_ports(request.protocol)) {
       check_external(request.protocol, request.source, deliver(request).source);
     } else if (!check_portless_opening(request)) {
       return;
+    } else if (resting_flows_.contains(key) && resting_flows_[key].external == received.source) {
+      covered_cases.insert("GRE or ESP to a resting host");
     }
     flows_[key] = {received.source, round_ + 1, true,
                    flows_.contains(key) ? flows_[key].filtering : settings.filtering};
@@ -375,9 +375,7 @@ class MappingProperty : public Stateful {
     for (const auto& [key, external] : list_used_mappings())
       EXPECT_EQ(list_holders(key.first, external, {}), std::vector{key.second.address});
     std::ptrdiff_t portless_count = 0;
-    std::map<FlowKey, Flow> rows = flows_;
-    rows.insert(resting_flows_.begin(), resting_flows_.end());
-    for (const auto& [key, flow] : rows) {
+    for (const auto& [key, flow] : flows_) {
       const auto& [protocol, inside, remote] = key;
       if (has_ports(protocol)) continue;
       ++portless_count;

@@ -21,6 +21,29 @@ class Portless : public Stateful {
     advance_seconds(seconds);
     get_nat().advance_time(get_time());
   }
+  void check_replay() {
+    const auto digest = get_state().compute_digest();
+    takeover = Takeover::kReplay;
+    take_over();
+    EXPECT_EQ(get_state().compute_digest(), digest);
+  }
+  // Its ESP connection on the first address ends 5 s before the return.
+  void move_subscriber_to_other_pool() {
+    use_one_address();
+    const PacketSpec request = make_esp(kSubscriberA, kServer);
+    deliver(request);
+    settings.pools = {{.name = "other", .prefixes = {make_prefix("198.51.100.1/32")}}};
+    set_external_prefixes(settings, {{kFirstExternal, 32}});
+    nat::SubscriberClass keys = make_class(settings);
+    keys.name = keys.pool = "other";
+    keys.subscribers = {{kSubscriberA.address, 32}};
+    settings.classes = {keys};
+    reload_settings();
+    end_connection(
+        packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside));
+    pass_time(5);
+    EXPECT_EQ(deliver(request).source.address, make_address("198.51.100.1"));
+  }
 };
 FTNAT_INSTANTIATE_STATEFUL(Portless);
 
@@ -171,23 +194,78 @@ TEST_P(Portless, AnExpiredConnectionDoesNotReopenOnARemovedAddress) {
   EXPECT_EQ(deliver(request).source.address, make_address("198.51.100.1"));
 }
 
+TEST_P(Portless, ARemoteHostRestsIfItsSubscriberMustLeaveTheAddress) {
+  move_subscriber_to_other_pool();
+  pass_time(110);
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+  pass_time(6);
+  EXPECT_EQ(deliver(make_esp(kSubscriberB, kServer)).source.address, kFirstExternal);
+  check_replay();
+}
+
 // The row would keep the subscriber's tunnel from its new address.
-TEST_P(Portless, ExpectedFailureARemoteHostDoesNotRestIfItsSubscriberMustLeaveTheAddress) {
+TEST_P(Portless, ExpectedFailureAtLevelZeroARemoteHostDoesNotRestIfItsSubscriberMustLeaveTheAddress) {
+  layout.format_level = 0;
+  move_subscriber_to_other_pool();
+  const std::string verdict = send(make_esp(kSubscriberB, kServer));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "remote_in_use"), "verdict");
+}
+
+TEST_P(Portless, AtLevelZeroAnExpiredRowKeepsItsRemoteHost) {
+  layout.format_level = 0;
+  use_one_address();
+  deliver(make_esp(kSubscriberA, kServer));
+  pass_time(456);
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+  pass_time(5);
+  deliver(make_esp(kSubscriberB, kServer));
+}
+
+TEST_P(Portless, ARemoteHostRestsIfItsSubscriberGetsAStaticAddress) {
+  const Ipv4Address static_address = make_address("198.51.100.1");
   use_one_address();
   const PacketSpec request = make_esp(kSubscriberA, kServer);
   deliver(request);
-  settings.pools = {{.name = "other", .prefixes = {make_prefix("198.51.100.1/32")}}};
-  set_external_prefixes(settings, {{kFirstExternal, 32}});
-  nat::SubscriberClass keys = make_class(settings);
-  keys.name = keys.pool = "other";
-  keys.subscribers = {{kSubscriberA.address, 32}};
-  settings.classes = {keys};
+  pass_time(341);
+  settings.external_prefixes.push_back({static_address, 32});
+  std::ranges::sort(settings.external_prefixes, {}, &Ipv4Prefix::address);
+  settings.static_mappings = {nat::make_static_address(kSubscriberA.address, static_address)};
   reload_settings();
-  end_connection(packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside));
+  EXPECT_EQ(deliver(request).source.address, static_address);
+  pass_time(115);
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
   pass_time(5);
-  EXPECT_EQ(deliver(request).source.address, make_address("198.51.100.1"));
-  const std::string verdict = send(make_esp(kSubscriberB, kServer));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "remote_in_use"), "verdict");
+  deliver(make_esp(kSubscriberB, kServer));
+  check_replay();
+}
+
+TEST_P(Portless, ARestingRemoteHostKeepsNoSubscriberOnAFullAddress) {
+  use_one_address();
+  settings.port_block_size = 32'256;
+  settings.max_ports_per_subscriber = 32'256;
+  deliver(make_esp(kSubscriberA, kServer));
+  pass_time(341);
+  for (const std::uint32_t offset : {10, 11})
+    deliver(make_udp({{kSubscriberA.address.value + offset}, 1000}, kServer));
+  settings.external_prefixes = {{kFirstExternal, 31}};
+  reload_settings();
+  EXPECT_NE(deliver(make_udp(kSubscriberA, kServer)).source.address, kFirstExternal);
+}
+
+TEST_P(Portless, ASecondConnectionProlongsTheRest) {
+  use_one_address();
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  for (int round = 0; round < 2; ++round) {
+    deliver(request);
+    end_connection(
+        packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside));
+    pass_time(5);
+    pass_time(95);
+  }
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+  pass_time(25);
+  EXPECT_EQ(get_state().slots.get_used_count(), 0U);
+  check_replay();
 }
 
 TEST_P(Portless, ALiveConnectionKeepsItsSubscriberPaired) {
@@ -229,8 +307,11 @@ TEST_P(Portless, AnAddressDrainsOnlyWithoutThem) {
   end_connection(packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside));
   EXPECT_EQ(send(request), "address_draining");
   pass_time(5);
-  EXPECT_TRUE(nat::has_drained_address(get_state(), get_state().get_policy(), get_time()));
   EXPECT_EQ(deliver(request).source.address, make_address("198.51.100.1"));
+  pass_time(110);  // The remote host rests like a block.
+  EXPECT_FALSE(nat::has_drained_address(get_state(), get_state().get_policy(), get_time()));
+  pass_time(8);
+  EXPECT_TRUE(nat::has_drained_address(get_state(), get_state().get_policy(), get_time()));
 }
 
 TEST_P(Portless, RulesQuotasAndExemptionsApply) {

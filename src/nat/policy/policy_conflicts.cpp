@@ -28,7 +28,7 @@ std::optional<Endpoint> find_used_endpoint(const NatState& state, const StaticMa
   if (!subscriber) return std::nullopt;
   SubscriberUsage& usage = state.subscribers.get_derived(*subscriber);
   const std::lock_guard guard(usage.lock);
-  if (usage.connection_count.get() == state.subscriber_details.get_derived(*subscriber).exempt_count)
+  if (usage.connection_count.get() == state.subscriber_details.get_derived(*subscriber).untranslated_count)
     return std::nullopt;
   if (mapping.is_static_address()) return mapping.inside;
   for (unsigned port = mapping.inside.port; port <= mapping.get_last_port(Side::kInside); ++port) {

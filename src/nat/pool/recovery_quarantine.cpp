@@ -95,24 +95,30 @@ Tick get_pin_end_tick(const Policy& policy) {
   return std::min(end_tick, policy.get_data().recovery_tick + get_tick_after(kTickMs + rest_ms));
 }
 
-bool is_remote_host_quarantined(const NatState& state, const Connection& row, GroupTimeMs now) {
+GroupTimeMs get_remote_host_rest_end(const Policy& policy, const Connection& row) {
+  const GroupTimeMs deadline_ms{row.deadline_ms};
+  const GroupTimeMs end_ms =
+      deadline_ms + GroupTimeMs{policy.get_settings().timeouts.port_block_quarantine_ms};
+  // A termination after the recovery ends the lost flow too.
+  if (row.has_flag(Connection::kTerminated) &&
+      get_current_tick(deadline_ms) > policy.get_data().recovery_tick)
+    return end_ms;
+  return std::max(end_ms, kTickMs * policy.get_recovery().get_early_end_tick());
+}
+
+bool may_rest_in_own_row(const NatState& state, const Connection& row, GroupTimeMs now) {
   const Policy& policy = state.get_policy();
-  if (row.kind != ConnectionKind::kSharedPortless) return false;
   const bool is_terminated = row.has_flag(Connection::kTerminated);
   // Such a row would keep its subscriber's next tunnel from the new address. Only a recovery keeps it, and
   // only if it can open again.
   const bool is_draining = policy.is_draining_mapping(row, row.get_local_endpoint(Side::kOutside).address,
                                                       state.find_class(row.subscriber));
   if (is_terminated && is_draining) return false;
-  const GroupTimeMs deadline_ms{row.deadline_ms};
-  // A termination after the recovery ends the lost flow too.
   if (!policy.get_recovery().may_end_early(now) &&
-      (!is_terminated || get_current_tick(deadline_ms) <= policy.get_data().recovery_tick))
+      (!is_terminated || get_current_tick(GroupTimeMs{row.deadline_ms}) <= policy.get_data().recovery_tick))
     return true;
   // A policy change waits for the rows of a closed mapping. No new row can have an exempt remote host.
-  return !is_draining &&
-         now < deadline_ms + GroupTimeMs{policy.get_settings().timeouts.port_block_quarantine_ms} &&
-         !state.closed_mappings.has_mapping_of(row) && !policy.is_exempt(row.remote_address);
+  return !is_draining && !state.closed_mappings.has_mapping_of(row) && !policy.is_exempt(row.remote_address);
 }
 
 bool has_ownerless_quarantine(const NatState& state, const Policy& policy, std::uint32_t address_index,

@@ -42,9 +42,11 @@ inline bool may_take_tcp_quarantined_ports(const Policy& policy, GroupTimeMs now
 // Until then, a block with a quarantined port stays with its owner.
 Tick get_pin_end_tick(const Policy& policy);
 
-// Whether an expired row is one of GRE or ESP that ended within port_block_quarantine, or that a lost tail
-// may have refreshed or opened again. It must stay, so that its remote host passes to no other subscriber.
-bool is_remote_host_quarantined(const NatState& state, const Connection& row, GroupTimeMs now);
+// Until then, the remote host of an expired ConnectionKind::kSharedPortless passes to no other subscriber.
+// That covers port_block_quarantine, and a lost tail that has refreshed the row or opened it again.
+GroupTimeMs get_remote_host_rest_end(const Policy& policy, const Connection& row);
+// At format level 0 only the expired row itself can do that. False if it would obstruct its own subscriber.
+bool may_rest_in_own_row(const NatState& state, const Connection& row, GroupTimeMs now);
 
 // Whether a port of the address is quarantined, if none of its blocks has an owner. For any thread.
 bool has_ownerless_quarantine(const NatState& state, const Policy& policy, std::uint32_t address_index,

@@ -106,6 +106,12 @@ void add_row_prefetches(const NatState& state, const HostRow& row, const HostRow
 
 bool is_valid_shared_portless(const NatState& state, const Connection& connection) {
   const packet::FlowKey outside_key = connection.get_key(Side::kOutside);
+  // No lock orders the rests of two subscribers, so a reader may have both for a moment.
+  if (connection.kind == ConnectionKind::kRemoteHostRest) {
+    return has_rest_rows(state.get_policy()) && packet::is_shareable_protocol(connection.protocol) &&
+           outside_key == make_rest_key(outside_key, outside_key.local_address) &&
+           state.get_policy().is_external(outside_key.local_address);
+  }
   return packet::is_shareable_protocol(connection.protocol) && packet::has_valid_protocol(outside_key) &&
          packet::has_valid_protocol(connection.get_key(Side::kInside)) &&
          !connection.has_flag(Connection::kStatic | Connection::kExempt | Connection::kExtended) &&

@@ -49,12 +49,16 @@ bool is_in_own_prefix(const NatState& state, const HostRow& row);
 // False if it has a value that docs/internals/disk-format.md reserves for a later format level.
 inline bool is_supported_row(const Connection& row) {
   return (row.kind <= ConnectionKind::kSharedPortless ||
-          (row.kind == ConnectionKind::kPcpMapping && row.has_flag(Connection::kWaitsForDisk))) &&
+          (row.kind == ConnectionKind::kPcpMapping && row.has_flag(Connection::kWaitsForDisk)) ||
+          (row.kind == ConnectionKind::kRemoteHostRest && row.flags == Connection::kTerminated)) &&
          row.get_filtering() <= Filtering::kEndpointIndependent && row.is_pinned <= row.has_unconfirmed_reset;
 }
 
 // Release 0.5.0 rejects a record that changes a row's filtering.
 inline bool can_change_filtering(const Policy& policy) { return policy.get_data().format_level >= 1; }
+
+// Release 0.5.0 rejects a ConnectionKind::kRemoteHostRest.
+inline bool has_rest_rows(const Policy& policy) { return policy.get_data().format_level >= 1; }
 
 // Whether the two rows have the same entries in the flow index, the mappings and the pool.
 inline bool is_same_flow(const Connection& left, const Connection& right) {
@@ -77,7 +81,7 @@ inline bool has_valid_mapping(const NatState& state, const Connection& connectio
                               std::uint32_t taken_block) {
   const Endpoint inside = connection.get_local_endpoint(Side::kInside);
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
-  if (connection.kind == ConnectionKind::kSharedPortless) [[unlikely]]
+  if (connection.holds_remote_host()) [[unlikely]]
     return is_valid_shared_portless(state, connection);
   if (connection.has_flag(Connection::kExempt)) return external == inside;
   const auto mapping = state.get_policy().find_static_mapping(Side::kInside, connection.protocol, inside);

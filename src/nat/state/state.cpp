@@ -270,12 +270,15 @@ void NatState::update_flag_state(const Connection& before, const Connection& aft
   const std::uint32_t index =
       policy_->find_address_index(connection.get_local_endpoint(Side::kOutside).address).value();
   pool.addresses.get_derived(index).portless_count.fetch_add(change, std::memory_order_relaxed);
-  portless_counts_[connection.subscriber] += change;
+  // A rest neither pairs its subscriber nor conflicts with a static mapping of it.
+  (connection.kind == ConnectionKind::kRemoteHostRest
+       ? subscriber_details.get_derived(connection.subscriber).untranslated_count
+       : portless_counts_[connection.subscriber]) += change;
 }
 
 void NatState::count_exempt_connection(const Connection& connection, int change) {
   exempt_count_.fetch_add(change, std::memory_order_relaxed);
-  subscriber_details.get_derived(connection.subscriber).exempt_count += change;
+  subscriber_details.get_derived(connection.subscriber).untranslated_count += change;
 }
 
 [[gnu::flatten]] void NatState::link_connection_without_keys(const Connection& connection) {
@@ -286,7 +289,7 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   if (connection.has_flag(Connection::kExtended)) [[unlikely]]
     ++bindings.get_reference_count(get_host_slot(connection.get_local_endpoint(Side::kInside).address));
   if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, 1);
-  if (connection.kind == ConnectionKind::kSharedPortless) count_shared_portless(connection, 1);
+  if (connection.holds_remote_host()) count_shared_portless(connection, 1);
   if (links.has_mapping && mappings.add_reference(get_mapping_key(connection), external) && links.binds_port)
     pool.link_port(usage, policy_->find_block(external), connection.protocol, external.port);
   update_flag_state({}, connection);
@@ -312,7 +315,7 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   if (connection.has_flag(Connection::kExtended)) [[unlikely]]
     --bindings.get_reference_count(get_host_slot(connection.get_local_endpoint(Side::kInside).address));
   if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, -1);
-  if (connection.kind == ConnectionKind::kSharedPortless) count_shared_portless(connection, -1);
+  if (connection.holds_remote_host()) count_shared_portless(connection, -1);
   if (links.has_mapping && mappings.remove_reference(get_mapping_key(connection)) && links.binds_port)
     pool.unlink_port(usage, policy_->find_block(external), connection.protocol, external.port);
 }
@@ -422,7 +425,7 @@ std::uint64_t NatState::compute_digest(bool covers_slots) const {
       digest += hash_values(covers_slots ? slot : kNoSlot, connection);
     if (connection.has_flag(Connection::kTerminated)) --digest;
     if (connection.has_flag(Connection::kUnverified)) --digest;
-    if (connection.kind == ConnectionKind::kSharedPortless) --digest;
+    if (connection.holds_remote_host()) --digest;
   }
   digest += get_unverified_count();  // The rows' flags have subtracted it.
   digest += bindings.compute_digest();

@@ -94,8 +94,8 @@ struct SubscriberUsage {
 
 // What few connections need. Under the subscriber's lock.
 struct SubscriberDetailUsage {
-  std::uint32_t next_tick;     // Rate-limits the events about its quota; decides nothing.
-  std::uint32_t exempt_count;  // Its connections with Connection::kExempt.
+  std::uint32_t next_tick;           // Rate-limits the events about its quota; decides nothing.
+  std::uint32_t untranslated_count;  // Its rows with Connection::kExempt or ConnectionKind::kRemoteHostRest.
 };
 
 using SubscriberTable = log::RowTable<SubscriberRow, SubscriberUsage>;

@@ -59,6 +59,8 @@ class Sweeper {
   // For a slot that the RecordGroup does not take. Returns the tick of its next visit.
   Tick visit_connection(DueSlot due, GroupTimeMs now);
   [[nodiscard]] bool is_expired(const ConnectionTable::Version& version, GroupTimeMs now) const;
+  // For an expired ConnectionKind::kSharedPortless. Returns whether the row may be removed.
+  bool rest_remote_host(const Connection& connection, GroupTimeMs now);
   // Ends the live `connection`, which has an unconfirmed RST, if that is due. Returns the tick of its next
   // visit.
   Tick reclaim_connection(std::uint32_t slot, const Connection& connection, GroupTimeMs now);

@@ -210,6 +210,20 @@ void Executor::terminate_if_unchanged(std::uint32_t slot, const Connection& expe
     append_and_apply(transaction);
 }
 
+bool Executor::start_remote_host_rest(const Connection& row, GroupTimeMs end_ms) {
+  if (!stream_.has_space(kMaxStateRecordBytes)) return false;
+  StateRecord record{
+      .type = RecordType::kRemoteHostRest,
+      .subscriber = row.subscriber,
+      .input = {make_rest_key(row.get_key(Side::kInside), row.get_local_endpoint(Side::kOutside).address)},
+      .time_ms = end_ms};
+  Transaction transaction(state_, writer_, record, durable_batch_, stream_.get_open_batch());
+  if (!transaction.plan(CreationMode::kAllowed))
+    return end_ms <= transaction.get_old_connection().deadline_ms;
+  append_and_apply(transaction);
+  return true;
+}
+
 // At the spare limit, the subscriber displaces one that has been idle for longer.
 bool Executor::reserve_ports(std::uint32_t subscriber, GroupTimeMs now) {
   bool has_reserved = false;

@@ -75,6 +75,9 @@ class Executor {
   BatchIndex execute(StateRecord record);
   // Ends the connection in `slot` if its row is still `expected`, which was read without a lock.
   void terminate_if_unchanged(std::uint32_t slot, const Connection& expected, GroupTimeMs now);
+  // Keeps the remote host of `row`, a ConnectionKind::kSharedPortless, from other subscribers until end_ms,
+  // also after the row's removal. Returns false if the stream or the table is full.
+  bool start_remote_host_rest(const Connection& row, GroupTimeMs end_ms);
   // These three are such inputs, and return whether they changed the state.
   bool reserve_ports(std::uint32_t subscriber, GroupTimeMs now);
   bool execute_for_block(RecordType type, std::uint32_t block, GroupTimeMs now);

@@ -49,6 +49,9 @@ bool Transaction::plan(CreationMode mode, std::optional<Endpoint> hairpin_peer) 
     case RecordType::kPcpPeer:
       changes_.connection_change = plan_pcp_peer();
       break;
+    case RecordType::kRemoteHostRest:
+      changes_.connection_change = plan_remote_host_rest();
+      break;
     case RecordType::kBlockRelease:
     case RecordType::kSpareRelease:
       changes_only_ports = ports_.plan_release();
@@ -488,9 +491,41 @@ packet::DropReason Transaction::plan_shared_portless() {
   after.kind = ConnectionKind::kSharedPortless;
   after.set_local_endpoint(Side::kOutside, {*address});
   ports_.plan_portless_access(*address);
-  return state_.find_connection(after.get_key(Side::kOutside)).slot == kNoSlot
-             ? packet::DropReason::kNone
-             : packet::DropReason::kRemoteInUse;
+  const packet::FlowKey outside_key = after.get_key(Side::kOutside);
+  if (state_.find_connection(outside_key).slot != kNoSlot) return packet::DropReason::kRemoteInUse;
+  if (mode_ == CreationMode::kReplay) return packet::DropReason::kNone;
+  // A rest is inserted before its connection is removed under the address's lock.
+  const auto [slot, rest] = state_.find_connection(make_rest_key(outside_key, *address));
+  return slot != kNoSlot && rest.row.subscriber != record_.subscriber &&
+                 record_.time_ms < rest.row.deadline_ms
+             ? packet::DropReason::kRemoteInUse
+             : packet::DropReason::kNone;
+}
+
+ConnectionChange Transaction::plan_remote_host_rest() {
+  Connection& after = changes_.connection;
+  if (find_own_connection()) {
+    if (record_.time_ms <= after.deadline_ms) return ConnectionChange::kNone;
+    after.deadline_ms = record_.time_ms.get_value();
+    return ConnectionChange::kUpdate;
+  }
+  const packet::FlowKey& key = record_.input.key;
+  const Ipv4Address external_address{std::uint32_t{key.local_port} << 16 | key.remote_port};
+  after = {{key.local_address, external_address},
+           {key.local_port, key.local_port},
+           key.remote_address,
+           key.remote_port,
+           key.protocol,
+           Connection::kTerminated,
+           record_.subscriber};
+  after.kind = ConnectionKind::kRemoteHostRest;
+  after.deadline_ms = record_.time_ms.get_value();
+  // The previous subscriber's rest may not be removed yet.
+  const bool is_possible = is_valid_shared_portless(state_, after) &&
+                           (mode_ == CreationMode::kReplay ||
+                            state_.find_connection(after.get_key(Side::kOutside)).slot == kNoSlot);
+  return is_possible && plan_slot() == packet::DropReason::kNone ? ConnectionChange::kInsert
+                                                                 : ConnectionChange::kNone;
 }
 
 // A batch that is not before the one that set the new connection's external port aside for its subscriber.

@@ -59,6 +59,7 @@ class Transaction {
   ConnectionChange plan_termination();
   ConnectionChange plan_pcp_map();
   ConnectionChange plan_pcp_peer();
+  ConnectionChange plan_remote_host_rest();
   bool find_own_connection();
   void plan_ipv6_identity();
   packet::DropReason advance_connection();
