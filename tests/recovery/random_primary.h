@@ -292,6 +292,7 @@ class RandomPrimary {
 
   void send_packet(nat::Executor& executor, const packet::FlowKey& key,
                    const packet::TcpSegment& segment) const {
+    if (!packet::has_valid_protocol(key)) return;  // No packet has the key of a remote host's rest.
     const bool is_tcp = key.protocol == packet::Protocol::kTcp;
     const nat::Decision decision =
         executor.process({key, is_tcp ? segment : packet::TcpSegment{}}, now_, true);
