@@ -62,5 +62,20 @@ The comparison left out the indexes and the traffic counters (K8). A lost index 
 The mappings need the subscriber's lock, which a service thread should seldom hold, so a pass looks up a sixteenth of a large table: 32,000 rows a second at 20M, and every row within 7 minutes. The lock is only tried.
 `IndexCheckTest` corrupts each of the six on a primary and on a replica, and `CounterParity` flips each bit of a total.
 
-Not covered: reference counts, a subscriber's usage, the allocators, the NAT64 indexes and a counter's delta. A snapshot that copies a wrong total before the next pass gives it a new parity.
+## Counts, allocators and NAT64
+
+A recount of a subscriber's connections takes a pass, during which a busy one changes. Adding the counts to the compared digests would need the subscriber's lock for every row, and a level. So each check reads only what one lock covers:
+
+| State | Check |
+| --- | --- |
+| The reference count of a mapping or a permission | A copy of its low byte, in the bucket's four spare bytes. An error in a higher bit only keeps the port, unless the mapping has 256 connections |
+| A subscriber's port counts, its blocks' bitmaps and its tree of blocks | They must add up, for up to 256 groups of ports |
+| Its connection counts | Bounds between them and the count of all unverified connections, which are exact while that is 0 |
+| The bitmap of free blocks | Taking a block asserts that its row has no owner, so the node stops instead of binding a port twice |
+| The slot allocator | It already read the row before it used a slot |
+| The NAT64 indexes | Each connection's host and each prefix is looked up, and their counts must not be 0 |
+
+`IndexCheckTest` has seven more corruptions, and `BlockBitmapDeathTest` the bitmap's.
+
+Not covered: the exact value of a host's or a prefix's count, the counts of a whole address or table, and a counter's delta. An error in those leaks or refuses, except that a host's count that is too low frees the host early. A snapshot that copies a wrong total before the next pass gives it a new parity.
 A row that is wrong on all three nodes, because the primary computed it wrongly, is found only if a replica executes its record.

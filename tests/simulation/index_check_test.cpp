@@ -4,17 +4,45 @@
 namespace ftnat::simulation {
 namespace {
 
-enum class Corruption : std::uint8_t { kInsideKey, kOutsideKey, kMapping, kPort, kPermission, kCounter };
+enum class Corruption : std::uint8_t {
+  kInsideKey,
+  kOutsideKey,
+  kMapping,
+  kPort,
+  kPermission,
+  kCounter,
+  kReferenceCount,
+  kConnectionCount,
+  kPortCount,
+  kTcpPort,
+  kHostIndex,
+  kHostReferenceCount,
+  kPrefixIndex
+};
 
 // The parameters are also the node, of which 0 is the primary, and whether the standbys are cold.
 class IndexCheckTest : public MemberTest,
                        public testing::WithParamInterface<std::tuple<Corruption, NodeIndex, bool>> {
  protected:
+  static void flip_bits(const void* data, std::size_t offset, std::uint8_t bits) {
+    static_cast<std::uint8_t*>(const_cast<void*>(data))[offset] ^=
+        bits;  // NOLINT(*-const-cast): a memory error.
+  }
+  // The table has one mapping, which is first in its bucket. Its count starts at bit 45.
+  static void flip_reference_count(nat::NatState& state, const nat::Connection& row) {
+    const nat::MappingKey key = nat::get_mapping_key(row);
+    flip_bits(state.mappings.locate(state.mappings.get_home(key)), 5, 0x40);
+    ASSERT_EQ(state.mappings.count_references(key), 3U);
+  }
   static void corrupt_state(nat::NatState& state, Corruption corruption) {
-    const auto [slot, version] = state.find_connection(kFlow.get_outbound_key());
-    ASSERT_NE(slot, nat::kNoSlot);
+    ASSERT_EQ(state.slots.get_used_count(), 1U);
+    std::uint32_t slot = 1;
+    while (state.connections.load(slot).row.protocol == packet::Protocol::kNone) ++slot;
+    const auto version = state.connections.load(slot);
     const nat::Connection& row = version.row;
     const Endpoint external = row.get_local_endpoint(Side::kOutside);
+    const std::uint32_t host_slot = nat::get_host_slot(row.get_local_endpoint(Side::kInside).address);
+    const std::uint32_t prefix_slot = state.get_policy().find_prefix_slot(row.subscriber);
     switch (corruption) {
       case Corruption::kInsideKey:
       case Corruption::kOutsideKey: {
@@ -33,10 +61,27 @@ class IndexCheckTest : public MemberTest,
             nat::MappingKey::for_permission(state.get_policy().find_address_index(external.address).value(),
                                             row.protocol, external.port, {}));
         return;
+      case Corruption::kReferenceCount:
+        return flip_reference_count(state, row);
+      case Corruption::kConnectionCount:
+        return state.subscribers.get_derived(row.subscriber).connection_count.add();
+      case Corruption::kPortCount:
+        return state.subscribers.get_derived(row.subscriber).port_count.add(row.protocol, -1);
+      case Corruption::kTcpPort:
+        return flip_bits(state.pool.locate_tcp_bitmap(state.pool.get_port_group(
+                             state.get_policy().find_block(external), external.port)),
+                         0, 1);
+      case Corruption::kHostIndex:
+        state.bindings.prefixes.get_derived(prefix_slot).host_count.add();
+        return state.bindings.unlink_host(host_slot, state.bindings.hosts.load(host_slot).row, prefix_slot);
+      case Corruption::kHostReferenceCount:
+        state.bindings.get_reference_count(host_slot) = 0;
+        return;
+      case Corruption::kPrefixIndex:
+        return state.bindings.unlink_prefix(prefix_slot, state.bindings.prefixes.load(prefix_slot).row);
       case Corruption::kCounter: {
         const void* total = state.counters.locate(nat::get_traffic_counter(row.subscriber, Side::kInside));
-        static_cast<std::uint8_t*>(const_cast<void*>(total))[12] ^=
-            4;  // NOLINT(*-const-cast): a memory error.
+        flip_bits(total, 12, 4);
       }
     }
   }
@@ -48,6 +93,7 @@ TEST_P(IndexCheckTest, OnlyTheCorruptedNodeFetches) {
   const auto [corruption, node, is_cold] = GetParam();
   WorldSettings world_settings{.max_replay_ns = is_cold ? 16 * kMillisecondNs : 0};
   world_settings.filtering = nat::Filtering::kEndpointIndependent;
+  world_settings.has_ipv6 = corruption >= Corruption::kHostIndex;
   world_settings.row_check_interval_ms = 100;
   world_settings.compares_digests = false;  // That checker would report the corruption first.
   start_group(world_settings);
@@ -58,9 +104,10 @@ TEST_P(IndexCheckTest, OnlyTheCorruptedNodeFetches) {
   get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
   world_.scheduler.run_for(kSecondNs);
   world_.stray_node = 0;
-  world_.send_packet({kFlow,
-                      Side::kInside,
-                      {.protocol = kFlow.protocol, .source = kFlow.inside, .destination = kFlow.remote}});
+  Flow flow = kFlow;
+  if (world_settings.has_ipv6) flow.inside.address = make_alias(1, 1);
+  world_.send_packet(
+      {flow, Side::kInside, {.protocol = flow.protocol, .source = flow.inside, .destination = flow.remote}});
   world_.scheduler.run_for(3 * kSecondNs);
   auto expected_counts = world_.fetch_counts;
   ++expected_counts[node];
@@ -74,11 +121,18 @@ TEST_P(IndexCheckTest, OnlyTheCorruptedNodeFetches) {
   check_traffic_counts(world_);
 }
 
-INSTANTIATE_TEST_SUITE_P(Hot, IndexCheckTest,
-                         testing::Combine(testing::Values(Corruption::kInsideKey, Corruption::kOutsideKey,
-                                                          Corruption::kMapping, Corruption::kPort,
-                                                          Corruption::kPermission, Corruption::kCounter),
-                                          testing::Values(0, 1), testing::Values(false)));
+INSTANTIATE_TEST_SUITE_P(
+    Hot, IndexCheckTest,
+    testing::Combine(testing::Values(Corruption::kInsideKey, Corruption::kOutsideKey, Corruption::kMapping,
+                                     Corruption::kPort, Corruption::kPermission, Corruption::kCounter,
+                                     Corruption::kReferenceCount, Corruption::kConnectionCount,
+                                     Corruption::kPortCount, Corruption::kTcpPort),
+                     testing::Values(0, 1), testing::Values(false)));
+INSTANTIATE_TEST_SUITE_P(Nat64, IndexCheckTest,
+                         testing::Combine(testing::Values(Corruption::kHostIndex,
+                                                          Corruption::kHostReferenceCount,
+                                                          Corruption::kPrefixIndex),
+                                          testing::Values(1), testing::Values(false)));
 INSTANTIATE_TEST_SUITE_P(Cold, IndexCheckTest,
                          testing::Combine(testing::Values(Corruption::kMapping), testing::Values(0, 1),
                                           testing::Values(true)));

@@ -199,6 +199,7 @@ class PortPool : private BlockLayout {
   [[nodiscard]] PortMasks get_used_masks(std::uint32_t group, std::uint64_t reserved_bits) const {
     return {get_bound_ports(group) | reserved_bits, tcp_bitmaps_[group].get() | reserved_bits};
   }
+  [[nodiscard]] std::uint64_t get_tcp_ports(std::uint32_t group) const { return tcp_bitmaps_[group].get(); }
   // The word that binding or freeing a TCP port of the group writes.
   [[nodiscard]] const void* locate_tcp_bitmap(std::uint32_t group) const { return &tcp_bitmaps_[group]; }
   [[nodiscard]] std::uint32_t get_port_group(std::uint32_t block, std::uint16_t port) const {

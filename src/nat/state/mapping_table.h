@@ -56,6 +56,8 @@ class MappingTable {
 
   [[nodiscard]] std::optional<Endpoint> find(const MappingKey& key) const;
   [[nodiscard]] std::uint32_t count_references(const MappingKey& key) const;
+  // False if the key is absent, or a memory error has changed the low byte of its reference count.
+  [[nodiscard]] bool has_valid_count(const MappingKey& key) const;
   // Returns whether this was the key's first reference, which sets its value.
   bool add_reference(const MappingKey& key, Endpoint value);
   // Returns whether this was the key's last reference. The key must be present.
@@ -95,7 +97,9 @@ class MappingTable {
     std::array<Ipv4Address, kBucketSize> addresses;  // The external one, or a permission's remote one.
     std::array<std::uint16_t, kBucketSize> ports;
     std::atomic<std::uint32_t> spill_count;
+    std::array<std::uint8_t, kBucketSize> count_copies;  // The low byte of each reference count.
   };
+  static_assert(sizeof(Bucket) == kCacheLineBytes);
   struct Element {
     std::size_t bucket;
     std::size_t index;
@@ -148,10 +152,19 @@ inline std::uint32_t MappingTable::count_references(const MappingKey& key) const
   return buckets_[element->bucket].words[element->index].load(std::memory_order_relaxed) / kOneReference;
 }
 
+inline bool MappingTable::has_valid_count(const MappingKey& key) const {
+  const auto element = find_element(key);
+  if (!element) return false;
+  const std::uint32_t count = count_references(key);
+  return count != 0 &&
+         static_cast<std::uint8_t>(count) == buckets_[element->bucket].count_copies[element->index];
+}
+
 inline bool MappingTable::add_reference(const MappingKey& key, Endpoint value) {
   if (const auto element = find_element(key)) {
     auto& word = buckets_[element->bucket].words[element->index];
     word.store(word.load(std::memory_order_relaxed) + kOneReference, std::memory_order_relaxed);
+    ++buckets_[element->bucket].count_copies[element->index];
     return false;
   }
   for (std::size_t bucket_index = get_home(key);; bucket_index = get_next(bucket_index)) {
@@ -165,6 +178,7 @@ inline bool MappingTable::add_reference(const MappingKey& key, Endpoint value) {
         if (key.is_permission() && permitted_hosts_[bucket_index][index] != value.address)
           permitted_hosts_[bucket_index][index] = value.address;
         bucket.ports[index] = value.port;
+        bucket.count_copies[index] = 1;
         return true;
       }
     }
@@ -177,6 +191,7 @@ inline bool MappingTable::remove_reference(const MappingKey& key) {
   auto& word = buckets_[element.bucket].words[element.index];
   const std::uint64_t remainder = word.load(std::memory_order_relaxed) - kOneReference;
   const bool is_last = remainder < kOneReference;
+  --buckets_[element.bucket].count_copies[element.index];
   word.store(is_last ? 0 : remainder, std::memory_order_release);  // Release: see add_reference().
   if (!is_last) return false;
   for (std::size_t index = get_home(key); index != element.bucket; index = get_next(index)) {

@@ -329,7 +329,9 @@ bool NatState::has_index_entries(const Policy& policy, std::uint32_t slot,
                            [slot](std::uint32_t found_slot) { return found_slot == slot; }) == slot;
   };
   if (links.has_flow_keys && (!has_key(Side::kInside) || !has_key(Side::kOutside))) return false;
-  if (links.has_mapping && mappings.find(get_mapping_key(connection)) != external) return false;
+  if (links.has_mapping && (mappings.find(get_mapping_key(connection)) != external ||
+                            !mappings.has_valid_count(get_mapping_key(connection))))
+    return false;
   if (links.binds_port) {
     const std::uint32_t block = policy.find_block(external);
     if (block == kNoIndex) return false;
@@ -342,10 +344,10 @@ bool NatState::has_index_entries(const Policy& policy, std::uint32_t slot,
             : pool.get_large_bitmap_word(blocks.get_first_group(block) + offset / kGroupPortCount);
     if ((word >> offset % kGroupPortCount & 1) == 0) return false;
   }
-  return !has_permission(connection) ||
-         permissions.find(
-             make_permission_key(policy, connection.get_key(Side::kOutside), connection.get_filtering())) ==
-             get_permitted_endpoint(connection);
+  if (!has_permission(connection)) return true;
+  const MappingKey key =
+      make_permission_key(policy, connection.get_key(Side::kOutside), connection.get_filtering());
+  return permissions.find(key) == get_permitted_endpoint(connection) && permissions.has_valid_count(key);
 }
 
 void NatState::complete_expiry_page(std::size_t page) {
