@@ -1,4 +1,5 @@
 // Counts and requests that a primary's worker serves long after their packets arrived.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "nat/policy/policy_change.h"
@@ -235,6 +236,21 @@ TEST_P(LateCountAfterLevel1Snapshot, DoesNotReachTheNextSubscriberOfItsSlot) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FormatLevels, LateCountAfterLevel1Snapshot, testing::Values(1));
+
+using LateCountAfterLevel0Snapshot = LateCountAfterSnapshot;
+
+// Nothing in the snapshot tells whether the slot was bound before or after the count.
+TEST_P(LateCountAfterLevel0Snapshot, ExpectedFailureReachesTheNextSubscriberOfItsSlot) {
+  delay_counts();
+  run_until_prefix_is_freed();
+  send_ipv6_packet(0, 1);
+  load_snapshot(create_snapshot());
+  resume_link();
+  const std::uint64_t packet_count = count_ipv6_packets();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 1U), "packet_count");
+}
+
+INSTANTIATE_TEST_SUITE_P(FormatLevels, LateCountAfterLevel0Snapshot, testing::Values(0));
 
 TEST_F(LateRequest, ARequestThatWasDelayedOnItsWayOpensNoConnection) {
   for (const int delay_ms : {700, 800}) {

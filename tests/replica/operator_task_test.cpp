@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "nat/state/sweeper.h"
 #include "nat/translate/host_binder.h"
 #include "tests/replica/log_node.h"
@@ -522,6 +524,25 @@ TEST(OperatorTaskTest, LargerHostIndexesAreCompleteBeforeTheWorkersPause) {
     EXPECT_EQ(rows->get_policy().get_settings().nat64.max_hosts, kMaxHosts);
     EXPECT_EQ(rows->bindings.find_host(key.host), nat::get_host_slot(key.flow.local_address));
   }
+}
+
+// A step that takes a time in proportion to the hosts delays the read barriers.
+TEST(OperatorTaskTest, ExpectedFailureAReplicaBuildsALargerHostIndexInOneReplayStep) {
+  Primary node;
+  LogNode replica;
+  ASSERT_EQ(node.run_request(node.operator_task.change_settings(create_nat64_settings(1))), "");
+  node.run_steps(1);
+  replica.follow_log(node);
+  const auto policy = nat::derive_policy(node.rows, create_nat64_settings(2'000'000), {});
+  ASSERT_EQ(node.run_request(node.operator_task.change_settings(policy->get_settings())), "");
+  replica.receive_log(node);
+  replica.commit_log();
+  bool is_complete = false;
+  ASSERT_TRUE(replica.rows.worker_gate.run_burst(0, [&] {
+    for (int step_count = 0; step_count < 3; ++step_count) replica.step_task(replica.follower.replay);
+    is_complete = replica.rows.bindings.prepare_indexes(*policy);  // By itself it needs over five calls.
+  }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_complete), "is_complete");
 }
 
 // Changes run one at a time, and the removal of a mapping waits about 2 s for the sweeper.
