@@ -25,6 +25,7 @@ constexpr WallTimeMs get_exported_error_ms(ClockError error) {
 struct QuotaLimits {
   // The value of the quota that `event` reports, or 0.
   [[nodiscard]] std::uint32_t get_limit(const nat::NatEvent& event) const {
+    if (const std::uint32_t limit = event.get_own_limit()) return limit;
     if (event.kind == nat::NatEventKind::kTableFull) return max_connections;
     const bool is_port_quota = event.kind == nat::NatEventKind::kPortQuotaExceeded;
     if (!is_port_quota && event.kind != nat::NatEventKind::kConnectionQuotaExceeded) return 0;

@@ -98,6 +98,11 @@ struct NatEvent {
     return name.get_address().value - inside_address.value <
            (last_port - first_port + 1U) / assigned_block_size;
   }
+  // The value of the NAT64 limit that a refusal reports, which takes the place of its two ports. Otherwise 0.
+  [[nodiscard]] std::uint32_t get_own_limit() const {
+    const bool is_quota = kind == NatEventKind::kConnectionQuotaExceeded || kind == NatEventKind::kTableFull;
+    return is_quota ? std::uint32_t{first_port} << 16 | last_port : 0;
+  }
   [[nodiscard]] bool has_remote() const { return remote_address != Ipv4Address{}; }
   void set_subscriber(const SubscriberName& name) {
     inside_address = name.get_address();

@@ -32,7 +32,7 @@ InputTrailer get_trailer(Bytes record) {
 
 bool has_tcp_segment(RecordType type, const packet::FlowInput& input) {
   return ((type == RecordType::kPacket) & (input.key.protocol == packet::Protocol::kTcp)) |
-         (type == RecordType::kPcpMap);
+         (type == RecordType::kPcpMap) | (type == RecordType::kPcpPeer);
 }
 
 // Appends zeros to the size_bytes at `data`, which has room for another word. Returns the number of words.
@@ -219,6 +219,8 @@ void extract_events(log::BatchView batch, const RecordIndex& index, std::vector<
       events.push_back({.wall_time_ms = header.wall_time_ms,
                         .inside_address = notice.inside_address,
                         .external_address = notice.external_address,
+                        .first_port = static_cast<std::uint16_t>(notice.own_limit >> 16),
+                        .last_port = static_cast<std::uint16_t>(notice.own_limit),
                         .kind = notice.kind,
                         .protocol = notice.protocol,
                         .prefix_length = static_cast<std::uint8_t>(notice.prefix_length),

@@ -62,8 +62,11 @@ constexpr bool may_bind_port(RecordType type) {
 // What a PCP request has in place of a TcpSegment.
 struct PcpInput {
   [[nodiscard]] Endpoint get_suggestion() const { return {{words[0]}, static_cast<std::uint16_t>(words[1])}; }
+  [[nodiscard]] std::uint32_t get_peer_nonce() const { return words[1] >> 16; }
 
-  std::array<std::uint32_t, 2> words{};  // MAP: a hash of the nonce. PEER: the suggested address and port.
+  // MAP: a hash of the nonce. PEER: the suggested address, and its port below 16 bits of that hash, which
+  // release 0.5.0 leaves 0.
+  std::array<std::uint32_t, 2> words{};
   std::uint16_t lifetime_s = 0;
   std::uint8_t tcp_flags = 0;  // Stays zero, so that it is taken for no SYN or RST.
   packet::PcpOpcode opcode = packet::PcpOpcode::kAnnounce;
@@ -174,8 +177,9 @@ struct NoticeRecord {
   Ipv4Address external_address;
   std::uint32_t prefix_length = 0;
   std::uint64_t prefix_bits = 0;
+  std::uint64_t own_limit = 0;  // See NatEvent::get_own_limit().
 };
-static_assert(sizeof(NoticeRecord) == 3 * log::kLogWordBytes);
+static_assert(sizeof(NoticeRecord) == 4 * log::kLogWordBytes);
 
 // That of a static address has the form of a port block's.
 inline NatEvent make_mapping_event(const StaticMapping& mapping, NatEventKind kind, WallTimeMs wall_time_ms) {

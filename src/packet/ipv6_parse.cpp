@@ -103,14 +103,21 @@ DropReason parse_detail::parse_any_ipv6_packet(const Frame& frame, const Ipv6Pre
   const auto remote = extract_ipv4_address(nat64_prefix, destination);
   if (!remote) return DropReason::kInvalidDestination;
   Ipv6HeaderChain chain;
-  if (const DropReason reason = parse_header_chain(room.first(ip_length), chain); reason != DropReason::kNone)
-    return reason;
+  const DropReason reason = parse_header_chain(room.first(ip_length), chain);
+  if (reason != DropReason::kNone && reason != DropReason::kUnsupportedProtocol) return reason;
   packet.kind = PacketKind::kFlow;
   packet.ttl = room[kIpv6HopLimitOffset];
   packet.transport_offset = packet.ip_offset + chain.length;
   packet.ip_length = ip_length;
   packet.flow.key = make_flow_key({}, {*remote}, chain.protocol, Side::kInside);
   packet.flow.tcp = {};
+  if (reason != DropReason::kNone) {
+    // With this kind, `packet` is complete enough for an error to its sender.
+    if (!chain.has_fragment_header && chain.protocol != Protocol::kNone &&
+        !is_translated_protocol(chain.protocol))
+      packet.kind = PacketKind::kPortless;
+    return reason;
+  }
   return parse_ipv6_transport(room.first(ip_length).subspan(chain.length), chain, packet);
 }
 

@@ -65,17 +65,23 @@ TEST_P(Nat64, SendsErrorsInTheSendersFamily) {
   EXPECT_TRUE(has_sent_error(reply.destination.address, packet::make_fragmentation_needed(1480), too_big));
 }
 
-// RFC 6052, section 3.1, forbids that source, and RFC 6146, section 3.4, recommends an error for GRE.
-TEST_P(Nat64, ExpectedFailureAnErrorHasANonGlobalSourceAndAnotherProtocolGetsNone) {
+// RFC 6052, section 3.1.
+TEST_P(Nat64, AnErrorHasNoPrivateSourceUnderTheWellKnownPrefix) {
   settings.nat64.prefix = kWellKnownNat64Prefix;
   settings.external_prefixes = {make_prefix("10.1.1.1/32")};
   const PacketSpec datagram = make_datagram({make_address("11.1.2.3"), 80});
   EXPECT_EQ(send_from(kHostA, datagram.with(&PacketSpec::ttl, 1)), "ttl_expired+reply");
-  EXPECT_EQ(load_ipv6_address(&result.frames.at(0).bytes[22]), embed_address(make_address("10.1.1.1")));
-  ByteVector frame = build_frame(make_outbound(kHostA, datagram));
+  EXPECT_EQ(load_ipv6_address(&result.frames.at(0).bytes[22]), embed_address(make_address("11.1.2.3")));
+}
+
+// RFC 6146, section 3.4.
+TEST_P(Nat64, AnotherProtocolGetsPortUnreachable) {
+  ByteVector frame = build_frame(make_outbound(kHostA, make_datagram()));
   frame[20] = 47;  // The next header.
   send_frame(frame, Side::kInside);
-  EXPECT_EQ(describe_drop(), "unsupported_protocol");
+  EXPECT_EQ(describe_drop(), "unsupported_protocol+reply");
+  EXPECT_EQ(read_be(result.frames.at(0).bytes, 14 + 40, 2), 0x0104U);
+  EXPECT_EQ(get_state().bindings.get_used_hosts().get_count(), 0U);
 }
 
 TEST_P(Nat64, ClampsTheMssToTheIpv6Mtu) {

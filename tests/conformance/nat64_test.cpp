@@ -146,14 +146,23 @@ TEST_P(Nat64, EventsNameThePrefix) {
                                     nat::NatEventKind::kPortsReleased}));
 }
 
-TEST_P(Nat64, ExpectedFailureItsOwnLimitsHaveNoEvent) {
+TEST_P(Nat64, ItsOwnLimitsHaveRateLimitedEvents) {
   settings.nat64.max_hosts_per_subscriber = 1;
   settings.nat64.max_hosts = 2;
   deliver_from(make_host(1));
   EXPECT_EQ(send_from(make_host(1, 2), make_datagram()), "host_quota+reply");
+  if (GetParam().takeover == Takeover::kNone)  // A new primary has its own rate limits.
+    send_from(make_host(1, 3), make_datagram());
   deliver_from(make_host(2));
   EXPECT_EQ(send_from(make_host(3), make_datagram()), "nat64_table_full+reply");
-  EXPECT_TRUE(std::ranges::all_of(get_events(), nat::is_port_event, &nat::NatEvent::kind));
+  std::vector<std::tuple<nat::NatEventKind, std::uint64_t, std::uint32_t>> refusals;
+  for (const nat::NatEvent& event : get_events()) {
+    if (!nat::is_port_event(event.kind))
+      refusals.emplace_back(event.kind, event.prefix_bits, event.get_own_limit());
+  }
+  EXPECT_THAT(refusals, testing::ElementsAre(
+                            std::tuple(nat::NatEventKind::kConnectionQuotaExceeded, make_host(1).high, 1U),
+                            std::tuple(nat::NatEventKind::kTableFull, make_host(3).high, 2U)));
 }
 
 TEST_P(Nat64, AddressCyclingHarmsOnlyItsSubscriber) {

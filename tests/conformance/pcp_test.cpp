@@ -375,10 +375,21 @@ TEST_P(Pcp, PeerIgnoresTheSuggestionForAnExistingConnection) {
   EXPECT_EQ(send_request(peer).result, kCannotProvideExternal);
 }
 
-// Section 12.3 demands NOT_AUTHORIZED.
-TEST_P(Pcp, ExpectedFailureAPeerWithAnotherNonceSucceeds) {
+// Section 12.3.
+TEST_P(Pcp, APeerWithAnotherNonceIsNotAuthorizedUntilTheConnectionEnds) {
   const Endpoint external = map_port({.inside = kSubscriberA, .remote = kServer});
+  const PcpSpec other{.inside = kSubscriberA, .last_nonce_byte = 2, .remote = kServer};
+  const PcpReply reply = send_request(other);
+  EXPECT_EQ(std::pair(reply.result, reply.lifetime_s), std::pair(kNotAuthorized, 337U));
+  EXPECT_EQ(map_port({.inside = kSubscriberA, .remote = kServer}), external);
+  advance_seconds(338);
+  EXPECT_EQ(send_request(other).result, 0U);
+}
+
+TEST_P(Pcp, TheFirstPeerOfAnExistingConnectionSetsItsNonce) {
+  const Endpoint external = deliver(make_udp(kSubscriberA, kServer)).source;
   EXPECT_EQ(map_port({.inside = kSubscriberA, .last_nonce_byte = 2, .remote = kServer}), external);
+  EXPECT_EQ(send_request({.inside = kSubscriberA, .remote = kServer}).result, kNotAuthorized);
 }
 
 // Sections 11.3 and 12.1.

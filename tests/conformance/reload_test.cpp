@@ -95,7 +95,7 @@ TEST_P(Reload, FragmentsFollowAConnectionWhoseAddressesAreNoLongerAdmitted) {
   }
 }
 
-TEST_P(Reload, ExpectedFailureAReorderedFragmentFollowsAFormerlyExemptConnection) {
+TEST_P(Reload, AReorderedFragmentFollowsAFormerlyExemptConnection) {
   settings.exempt_destinations = {{kServer.address, 32}};
   const PacketSpec reply =
       make_reply(deliver(make_udp(kSubscriberA, kServer))).with(&PacketSpec::payload, make_payload(64));
@@ -104,7 +104,7 @@ TEST_P(Reload, ExpectedFailureAReorderedFragmentFollowsAFormerlyExemptConnection
   EXPECT_EQ(send(reply), "pass");
   send_burst({{build_fragment_frame(reply, 40, SIZE_MAX), Side::kOutside},
               {build_fragment_frame(reply, 0, 40), Side::kOutside}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.frames.size(), 2U), "result.frames.size()");
+  EXPECT_EQ(result.frames.size(), 2U);
 }
 
 // The reference model is `settings` alone: no earlier connection of the 5-tuple has any effect.

@@ -257,18 +257,40 @@ BatchIndex Executor::append_and_apply(Transaction& transaction) {
   return batch;
 }
 
+// Returns false beyond the rate limit. For a subscriber's own limit, the caller holds its lock.
+bool Executor::try_start_notice(NatEventKind kind, std::uint32_t subscriber, GroupTimeMs now) {
+  if (!stream_.has_space(sizeof(NoticeRecord))) return false;
+  if (kind == NatEventKind::kPoolExhausted || kind == NatEventKind::kTableFull) {
+    if (now < next_notice_ms_) return false;
+    next_notice_ms_ = now + kSharedNoticeIntervalMs;
+    return true;
+  }
+  std::uint32_t& next_tick = state_.subscriber_details.get_derived(subscriber).next_tick;
+  if (get_current_tick(now) < next_tick) return false;
+  next_tick = get_tick_after(now + kSubscriberNoticeIntervalMs);
+  return true;
+}
+
+void Executor::report_host_refusal(packet::DropReason reason, const Ipv6Prefix& prefix,
+                                   std::uint32_t subscriber, std::uint32_t limit, GroupTimeMs now) {
+  if (is_dry_run()) return;
+  const NatEventKind kind = get_limit_event(reason).value();
+  std::unique_lock<SpinLock> guard;
+  if (kind != NatEventKind::kTableFull)
+    guard = std::unique_lock(state_.subscribers.get_derived(subscriber).lock);
+  if (!try_start_notice(kind, subscriber, now)) return;
+  const NoticeRecord notice{.word_count = sizeof(NoticeRecord) / log::kLogWordBytes,
+                            .kind = kind,
+                            .prefix_length = prefix.length,
+                            .prefix_bits = prefix.address.high,
+                            .own_limit = limit};
+  stream_.append(get_object_bytes(notice), 0);
+}
+
 // The caller holds the subscriber's lock.
 void Executor::report_refusal(Transaction& transaction, const StateRecord& record) {
   const auto kind = get_limit_event(transaction.get_drop_reason());
-  if (!kind || !stream_.has_space(sizeof(NoticeRecord))) return;
-  if (*kind == NatEventKind::kPoolExhausted || *kind == NatEventKind::kTableFull) {
-    if (record.time_ms < next_notice_ms_) return;
-    next_notice_ms_ = record.time_ms + kSharedNoticeIntervalMs;
-  } else {
-    std::uint32_t& next_tick = state_.subscriber_details.get_derived(record.subscriber).next_tick;
-    if (get_current_tick(record.time_ms) < next_tick) return;
-    next_tick = get_tick_after(record.time_ms + kSubscriberNoticeIntervalMs);
-  }
+  if (!kind || !try_start_notice(*kind, record.subscriber, record.time_ms)) return;
   NoticeRecord notice{.kind = *kind, .inside_address = state_.get_numbering().get_address(record.subscriber)};
   if (*kind == NatEventKind::kAddressExhausted) {
     notice.word_count = 2;

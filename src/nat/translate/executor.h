@@ -78,6 +78,10 @@ class Executor {
   // Keeps the remote host of `row`, a ConnectionKind::kSharedPortless, from other subscribers until end_ms,
   // also after the row's removal. Returns false if the stream or the table is full.
   bool start_remote_host_rest(const Connection& row, GroupTimeMs end_ms);
+  // Logs the rate-limited event of a NAT64 limit with the value `limit`. `subscriber` is that of `prefix`,
+  // and needed only for DropReason::kHostQuota. The caller holds no subscriber's lock.
+  void report_host_refusal(packet::DropReason reason, const Ipv6Prefix& prefix, std::uint32_t subscriber,
+                           std::uint32_t limit, GroupTimeMs now);
   // These three are such inputs, and return whether they changed the state.
   bool reserve_ports(std::uint32_t subscriber, GroupTimeMs now);
   bool execute_for_block(RecordType type, std::uint32_t block, GroupTimeMs now);
@@ -104,6 +108,7 @@ class Executor {
   Decision plan_leg(StateRecord& record, std::optional<Endpoint> hairpin_peer);
   Decision decide(Transaction& transaction, const StateRecord& record, bool is_change);
   BatchIndex append_and_apply(Transaction& transaction);
+  bool try_start_notice(NatEventKind kind, std::uint32_t subscriber, GroupTimeMs now);
   void report_refusal(Transaction& transaction, const StateRecord& record);
 
   NatState& state_;

@@ -95,18 +95,26 @@ packet::DropReason bind_host(Executor& executor, Ipv6Address address, GroupTimeM
   pin = HostPin(bindings, address);
   if (pin) return packet::DropReason::kNone;
   const std::uint32_t used_count = bindings.get_used_hosts().get_count();
-  if (used_count >= settings.get_max_hosts()) return packet::DropReason::kNat64TableFull;
   const Ipv6Prefix prefix = settings.get_subscriber_prefix(address);
+  const auto refuse_as_full = [&](std::uint32_t limit) {
+    executor.report_host_refusal(packet::DropReason::kNat64TableFull, prefix, kNoIndex, limit, now_ms);
+    return packet::DropReason::kNat64TableFull;
+  };
+  if (used_count >= settings.get_max_hosts()) return refuse_as_full(settings.get_max_hosts());
   std::uint32_t prefix_slot = bindings.find_prefix(prefix);
   if (prefix_slot == kNoSlot) prefix_slot = bind_prefix(executor, prefix, now_ms);
-  if (prefix_slot == kNoSlot) return packet::DropReason::kNat64TableFull;
+  if (prefix_slot == kNoSlot) return refuse_as_full(settings.get_max_subscribers());
+  const std::uint32_t subscriber = policy.get_prefix_subscriber(prefix_slot);
   const std::uint32_t own_count = bindings.prefixes.get_derived(prefix_slot).host_count.get();
-  if (own_count >= settings.max_hosts_per_subscriber) return packet::DropReason::kHostQuota;
+  if (own_count >= settings.max_hosts_per_subscriber) {
+    executor.report_host_refusal(packet::DropReason::kHostQuota, prefix, subscriber,
+                                 settings.max_hosts_per_subscriber, now_ms);
+    return packet::DropReason::kHostQuota;
+  }
   const std::uint32_t slot =
       bindings.get_used_hosts().find_free_slot(bindings.host_cursor, policy.get_host_end_slot());
   if (slot == kNoSlot || (own_count >= kPreferredHostCount && used_count >= settings.get_max_hosts() / 4 * 3))
-    return packet::DropReason::kNat64TableFull;
-  const std::uint32_t subscriber = policy.get_prefix_subscriber(prefix_slot);
+    return refuse_as_full(settings.get_max_hosts());
   if (executor.is_dry_run()) {
     executor.get_planned_host().id = get_host_id(slot);
     executor.get_planned_host().subscriber = subscriber;

@@ -138,7 +138,6 @@ class PcpDecider {
            (suggested.address == Ipv4Address{} || suggested.address == external->address);
   }
 
-  // It does no more than the host could do with a packet of that connection, so its nonce is not checked.
   Route decide_peer() {
     // A hairpin's connection is judged with its peer, which only a packet finds.
     if (policy_.is_external(key_.remote_address) || is_own_destination(state_, key_))
@@ -157,10 +156,15 @@ class PcpDecider {
         input.tcp = {.flags = packet::kTcpSyn, .window_scale = packet::kNoWindowScale};
       decision = executor_.process(input, now_ms_, may_create_);
       if (decision.drop_reason != packet::DropReason::kNone) return make_route(decision);
-    } else if (input_.lifetime_s > get_remaining_s(state_.find_connection(key_).version.row)) {
-      executor_.execute(
-          {.type = RecordType::kPcpPeer, .subscriber = subscriber_, .input = {key_}, .time_ms = now_ms_});
+    } else if (const Connection row = state_.find_connection(key_).version.row;
+               row.get_peer_nonce() != 0 && row.get_peer_nonce() != input_.get_peer_nonce()) {
+      decision.drop_reason = packet::DropReason::kPcpRefused;  // RFC 6887, section 12.3.
+      return make_route(decision, std::max<std::uint16_t>(get_remaining_s(row), 1));
     }
+    executor_.execute({.type = RecordType::kPcpPeer,
+                       .subscriber = subscriber_,
+                       .input = {key_, std::bit_cast<packet::TcpSegment>(input_)},
+                       .time_ms = now_ms_});
     const auto [slot, version] = state_.find_connection(key_);
     if (slot == kNoSlot) return make_route({.drop_reason = packet::DropReason::kUnsolicited});
     decision.required_batch = get_later_batch(decision.required_batch, version.batch);
@@ -184,12 +188,13 @@ packet::FlowInput make_pcp_input(const packet::PcpRequest& message, Ipv4Address 
   if (message.error != PcpResult::kSuccess || message.protocol == packet::Protocol::kNone)
     return {packet::make_flow_key({inside_address}, {}, packet::Protocol::kUdp, Side::kInside)};
   PcpInput input{.opcode = message.opcode};
+  const std::uint64_t nonce_hash = XXH3_64bits(message.nonce.data(), message.nonce.size());
   if (message.opcode == PcpOpcode::kPeer) {
-    input.words = {message.suggested.address.value, message.suggested.port};
+    const auto peer_nonce = static_cast<std::uint32_t>(nonce_hash % UINT16_MAX + 1);
+    input.words = {message.suggested.address.value, peer_nonce << 16 | message.suggested.port};
     input.lifetime_s = std::min<std::uint32_t>(message.lifetime_s, UINT16_MAX);
   } else {
-    input.words =
-        std::bit_cast<std::array<std::uint32_t, 2>>(XXH3_64bits(message.nonce.data(), message.nonce.size()));
+    input.words = std::bit_cast<std::array<std::uint32_t, 2>>(nonce_hash);
     if (message.lifetime_s != 0)
       input.lifetime_s = std::clamp(message.lifetime_s, kMinPcpLifetimeS, kMaxPcpLifetimeS);
   }

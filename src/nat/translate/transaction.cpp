@@ -178,6 +178,8 @@ ConnectionChange Transaction::plan_reopening() {
   const Side side = record_.input.key.side;
   // An inbound SYN may be forged, so it changes no established connection's class and ends no row.
   if (side == Side::kInside || after.tcp.get_phase() != TcpPhase::kEstablished) take_present_class();
+  // The PEER nonce of a connection that has closed.
+  if (after.tcp.get_phase() == TcpPhase::kClosed && !after.tcp.is_reset()) after.auxiliary = 0;
   drop_reason_ = advance_connection();
   if (drop_reason_ != packet::DropReason::kNone) return ConnectionChange::kNone;
   drop_reason_ = judge_first_packet();
@@ -619,7 +621,11 @@ ConnectionChange Transaction::plan_pcp_peer() {
   Connection& after = changes_.connection;
   if (!find_own_connection() || !after.is_live(record_.time_ms) || after.has_flag(Connection::kWaitsForDisk))
     return ConnectionChange::kNone;
-  after.refresh_idle_timer(record_.time_ms, policy_.get_timeouts(after));
+  const auto input = std::bit_cast<PcpInput>(record_.input.tcp);
+  if (policy_.get_data().format_level >= 1 && after.can_store_peer_nonce() && after.auxiliary == 0)
+    after.auxiliary = input.get_peer_nonce();
+  if (input.lifetime_s > after.get_remaining_ms(record_.time_ms) / 1000)
+    after.refresh_idle_timer(record_.time_ms, policy_.get_timeouts(after));
   return after == changes_.old_connection ? ConnectionChange::kNone : ConnectionChange::kUpdate;
 }
 

@@ -79,14 +79,25 @@ packet::ChecksumDelta rewrite_leg(const Frame& frame, const packet::Packet& pack
   }
 }
 
+// The source of an error about a packet to `destination`. RFC 6052, section 3.1, keeps a private pool out of
+// the well-known prefix.
+Ipv4Address get_error_source(const Policy& policy, bool leads_to_host, Ipv4Address destination) {
+  const Ipv4Address address = policy.get_first_external_address();
+  return !leads_to_host || may_embed_address(policy.get_settings().nat64.prefix, address) ? address
+                                                                                          : destination;
+}
+
 // An inbound error must not seem to come from a subscriber (RFC 6598), and hosts discard one whose source is
 // not unicast. Returns the delta for the IP header checksum.
 packet::ChecksumDelta replace_invalid_reporter(const Policy& policy, std::uint8_t* ip,
-                                               const packet::FlowKey& key, bool leads_to_host) {
+                                               const std::uint8_t* quoted_ip, const packet::FlowKey& key,
+                                               bool leads_to_host) {
   if (check_source(policy, key) == packet::DropReason::kNone && is_unicast(key.remote_address) &&
       (!leads_to_host || is_valid_ipv6_remote(policy, key.remote_address)))
     return 0;
-  return packet::replace_address(ip, packet::PacketEnd::kSource, policy.get_first_external_address());
+  const Ipv4Address destination{packet::load_be32(quoted_ip + packet::kIpDestinationOffset)};
+  return packet::replace_address(ip, packet::PacketEnd::kSource,
+                                 get_error_source(policy, leads_to_host, destination));
 }
 
 }  // namespace
@@ -184,8 +195,12 @@ void Translator::apply_route(Frame frame, const packet::Packet& packet, Route ro
     // A connection outlasts a reload that refuses its addresses, which only the first fragment's route shows.
     const bool may_have_connection = route.drop_reason == packet::DropReason::kInvalidDestination ||
                                      route.drop_reason == packet::DropReason::kInsideSourceFromOutside;
-    const bool is_accepted = route.drop_reason == packet::DropReason::kNone ||
-                             (may_have_connection && fragments_.has_passing_route(frame, packet));
+    // One of a formerly exempt connection may also overtake that, and so must wait in the cache.
+    const bool may_be_exempt =
+        state_.has_exempt_connections() && state_.get_policy().is_inside(packet.flow.key.local_address);
+    const bool is_accepted =
+        route.drop_reason == packet::DropReason::kNone ||
+        (may_have_connection && (may_be_exempt || fragments_.has_passing_route(frame, packet)));
     return is_accepted ? translate_fragment(frame, packet, std::nullopt, now_ms)
                        : sink_.drop(frame, route.drop_reason);
   }
@@ -328,7 +343,9 @@ void Translator::rewrite_frame(Frame frame, const packet::Packet& packet, const 
   if (packet.kind <= packet::PacketKind::kFirstFragment && packet::is_syn(packet))
     packet::clamp_mss(frame, packet, max_mss);
   if (packet.kind == packet::PacketKind::kIcmpError && !route.outbound)
-    delta += replace_invalid_reporter(state_.get_policy(), ip, packet.flow.key, route.leads_to_host());
+    delta += replace_invalid_reporter(state_.get_policy(), ip,
+                                      frame.data + packet.transport_offset + packet::kIcmpHeaderBytes,
+                                      packet.flow.key, route.leads_to_host());
   if (route.quoted_identification)
     packet::replace_quoted_identification(frame, packet, *route.quoted_identification);
   if (route.identification)
@@ -434,6 +451,10 @@ void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packe
     message = packet::kAdministrativelyProhibited;
   } else if (get_limit_event(route.drop_reason) && is_outbound && !route.outbound) {
     message = packet::kHostUnreachable;  // RFC 6888 REQ-11.
+  } else if (route.drop_reason == packet::DropReason::kUnsupportedProtocol &&
+             packet::is_ipv6(frame, packet)) {
+    constexpr std::uint8_t kPortUnreachableCode = 3;
+    message = {packet::kIcmpUnreachable, kPortUnreachableCode};  // RFC 6146, section 3.4.
   } else {
     return;
   }
@@ -444,7 +465,9 @@ void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packe
   if (!reply) return;
   const Policy& policy = state_.get_policy();
   const bool is_addressed_to_pool = !is_outbound && policy.is_external(key.local_address);
-  const Ipv4Address source = is_addressed_to_pool ? key.local_address : policy.get_first_external_address();
+  const Ipv4Address source =
+      is_addressed_to_pool ? key.local_address
+                           : get_error_source(policy, packet::is_ipv6(frame, packet), key.remote_address);
   if (packet::is_ipv6(frame, packet)) {
     packet::build_icmpv6_error(frame, packet, message,
                                embed_ipv4_address(policy.get_settings().nat64.prefix, source), *reply);

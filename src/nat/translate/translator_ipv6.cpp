@@ -36,8 +36,10 @@ packet::DropReason Translator::prepare_ipv6_request(const Frame& frame, const pa
                                                       !is_valid_ipv6_remote(policy, key.remote_address)))
     return packet::DropReason::kInvalidDestination;
   if (packet.kind == packet::PacketKind::kLaterFragment) return packet::DropReason::kNone;
-  if (packet.kind == packet::PacketKind::kPortless)
-    return packet::DropReason::kIcmpNoState;  // An echo reply.
+  if (packet.kind == packet::PacketKind::kPortless) {  // An echo reply, or another protocol.
+    return key.protocol == packet::Protocol::kIcmp ? packet::DropReason::kIcmpNoState
+                                                   : packet::DropReason::kUnsupportedProtocol;
+  }
   if (is_unreliable_ending(frame, packet)) request.flags |= RouteRequest::kIsReadOnly;
   const packet::DropReason reason = prepare_outbound_request(frame, packet, request);
   return reason != packet::DropReason::kNone && is_own_destination(state_, key) &&
