@@ -186,6 +186,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Runs on the way to 0.3.0](figures-0.3.0.md)
 - [Runs from 0.3.0 until shortly before 0.5.0](figures-before-0.5.0.md)
 - [The figures of 0.5.0](figures-0.5.0.md)
+- [The figures of 0.5.1](figures-0.5.1.md)
 - [New simulator seeds with the restored checks](seeds-of-0.4.0.md)
 - [New simulator seeds for 0.5.0](seeds-of-0.5.0.md)
 - [Verdicts on the loosened checks](loosened-checks.md)

@@ -5,7 +5,7 @@ The main job is the reference load (2M subscribers, 8M live connections, 20.5M t
 ## After the speed work of 0.5.1
 
 The method is that of [the first table](#before-it), with 161d30f8 and 756b5d5f alternated three times, both with `vfork()` in the bench. The host withheld at most 5.3 s of CPU time in a run.
-161d30f8 still had the [margin of reserved ports](reservation-margin.md), which was then removed. That lengthens first packets' waits during slow syncs.
+161d30f8 still had the [margin of reserved ports](reservation-margin.md), which was then removed. That lengthens first packets' waits during slow syncs: [the later runs](figures-0.5.1.md#without-the-margin-of-reserved-ports) had a median outage of 3.5 ms, and six of 15 above 15 ms.
 
 | Phase | Limit | Half | 90% | Last | Returning node: compute, network, waiting for a CPU, for the disk | Both survivors: the same |
 | --- | --- | --- | --- | --- | --- | --- |
