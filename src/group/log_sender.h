@@ -44,6 +44,9 @@ class LogSender {
   [[nodiscard]] bool is_policy_in_transit(BatchIndex batch) const {
     return batch < policy_batch_ && context_.running_ns < policy_transit_end_ns_;
   }
+  // Whether a policy batch that could delay the heartbeats is about to be sealed, or is still in transit to a
+  // replica. The link thread copies, checks and encrypts it in one step, and it then fills the link's queue.
+  [[nodiscard]] bool carries_large_batch() const;
   [[nodiscard]] bool has_stored_log(NodeIndex peer) const;
   [[nodiscard]] std::uint64_t count_missing_batches(NodeIndex peer) const {
     return (context_.log.get_position().batch - replicas_[peer].received_batch).get_value();
@@ -84,6 +87,8 @@ class LogSender {
   };
 
   [[nodiscard]] MonotonicNs get_seal_interval_ns() const;
+  // Whether no replica has confirmed yet that it expects the pending large batch.
+  bool awaits_large_batch_echo();
   void record_policy_batch();
   void update_link_health(NodeIndex peer);
   void send_padding_if_due(NodeIndex peer);
@@ -100,7 +105,9 @@ class LogSender {
   std::array<LinkHealth, kGroupSize> link_health_;
   BatchIndex policy_batch_ = 0;
   MonotonicNs policy_transit_end_ns_ = 0;  // In GroupContext::running_ns.
-  std::size_t fastest_peer_index_ = 0;     // In context_.peers: the replica whose Ack committed last.
+  bool is_policy_large_ = false;
+  std::optional<MonotonicNs> large_batch_notice_ns_;  // Since then, the heartbeats announce a pending one.
+  std::size_t fastest_peer_index_ = 0;  // In context_.peers: the replica whose Ack committed last.
   bool is_epoch_committed_ = false;
   MonotonicNs sealed_ns_ = 0;
   MonotonicNs commit_wait_start_ns_ = 0;  // Since then, a batch has been uncommitted and none has committed.

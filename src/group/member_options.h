@@ -52,6 +52,8 @@ struct MemberOptions {
   std::array<SyncedPosition, kGroupSize> peer_synced_positions{};
   // Gets each later position of a peer's disk, with the nonce of its incarnation. It must not block.
   std::function<void(NodeIndex, std::uint64_t, const SyncedPosition&)> record_peer_position;
+  // The size of the policy that StateHost::seal_batch() is about to append, or 0.
+  std::function<std::size_t()> read_pending_policy_bytes = [] { return std::size_t{0}; };
   std::function<MonotonicNs()> read_clock;
   std::function<WallTimeMs()> read_wall_clock = [] { return WallTimeMs{0}; };
   // When the last batch that the host has loaded or dispatched was sealed, roughly, or 0.

@@ -22,6 +22,8 @@ constexpr MonotonicNs kMinHeartbeatIntervalNs = 250 * kMicrosecondNs;
 // An inbound packet without a connection waits for a read barrier, which takes up to two intervals.
 constexpr MonotonicNs kMaxHeartbeatIntervalNs = 2 * kMillisecondNs;
 constexpr MonotonicNs kPaddingIntervalNs = 100 * kMillisecondNs;
+// What Heartbeat::kCarriesLargeBatch adds to the election timeout. It leaves most of a read lease.
+constexpr MonotonicNs kLargeBatchDelayNs = 200 * kMillisecondNs;
 // A lossy link stalls again and again, so it counts as slow for this long after each stall.
 constexpr MonotonicNs kSlowLinkHoldNs = 1000 * kMillisecondNs;
 
@@ -130,6 +132,8 @@ struct Heartbeat {
   static constexpr std::uint32_t kHasOlderFiles = 1U << 28;  // See HostBacklog.
   // The receiver's state lacks batches that an earlier incarnation of that node has announced as synced.
   static constexpr std::uint32_t kReportsRollback = 1U << 29;
+  // The sender is the primary, and a large policy batch may delay its next heartbeats.
+  static constexpr std::uint32_t kCarriesLargeBatch = 1U << 30;
   static constexpr std::uint32_t kHasSummary = 1U << 31;  // HeartbeatWithSummary sets it.
 
   [[nodiscard]] bool has_flag(std::uint32_t flag) const { return (state_flags & flag) != 0; }

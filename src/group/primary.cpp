@@ -198,6 +198,7 @@ bool Primary::should_hand_over(NodeIndex peer) const {
   if (!context_.condition.path.impairment.empty() && !context_.condition.path.should_keep_role &&
       !membership_.get_heartbeat(peer).has_flag(Heartbeat::kHasImpairedPath))
     return true;
+  if (sender_.carries_large_batch()) return false;  // That explains any delay.
   // A new primary can make a joining node start its fetch again, which a delay alone does not justify.
   const NodeIndex third_node = kGroupSize - context_.self - peer;
   if (membership_.has_recent_echo(third_node) &&
@@ -282,6 +283,7 @@ void Primary::fill_heartbeat(NodeIndex peer, Heartbeat& heartbeat) const {
                                 ? sender_.is_policy_in_transit(context_.committed_batch)
                                 : context_.running_ns - replay_progress_ns_ < context_.get_delay_limit_ns();
   if (has_progress) heartbeat.state_flags |= Heartbeat::kReportsProgress;
+  if (sender_.carries_large_batch()) heartbeat.state_flags |= Heartbeat::kCarriesLargeBatch;
 }
 
 }  // namespace ftnat::group

@@ -81,6 +81,7 @@ void LogWriter::prepare_epoch(recovery::StatePosition end) {
                                                                           : nat::RuleSource::kInline),
                     true};
   const std::lock_guard guard(seal_mutex_);
+  pending_policy_bytes_.set(policy_batch ? policy_batch->body.size() : 0);
   first_policy_batch_ = std::move(policy_batch);
 }
 
@@ -153,13 +154,18 @@ bool LogWriter::append_batch(MonotonicNs now_ns, bool is_probing) {
     appended_policy_ = {std::move(policy_batch_->policy), header.group_time_ms};
     has_appended_policy_ = true;
     if (policy_batch_->starts_epoch) install_appended_policy();
-    policy_batch_.reset();
+    clear_policy_batch();
   }
   open_batch_time_.finish_batch();
   end_ = {log_.get_position(), header.group_time_ms};
   last_batch_ns_ = now_ns;
   outage_marker_.finish_batch(clocks);
   return true;
+}
+
+void LogWriter::clear_policy_batch() {
+  policy_batch_.reset();
+  pending_policy_bytes_.set(0);
 }
 
 void LogWriter::install_appended_policy() {
@@ -199,7 +205,7 @@ bool LogWriter::stop() {
   const std::unique_lock seal_lock(seal_mutex_, std::try_to_lock);
   if (!operator_lock || !seal_lock) return false;
   reset_blocked_time();
-  policy_batch_.reset();
+  clear_policy_batch();
   install_appended_policy();  // The operator thread may be stalled.
   has_submitted_policy_ = false;
   if (has_begun_epoch_ && !is_flushed()) append_batch(clock_.get_monotonic_ns());
@@ -265,6 +271,7 @@ bool LogWriter::submit_policy(Epoch epoch, PolicyBatch policy_batch) {
     nat::check_policy_conflicts(rows_, *policy_batch.policy);
     const std::lock_guard guard(seal_mutex_);
     FTNAT_ASSERT(!policy_batch_);
+    pending_policy_bytes_.set(policy_batch.body.size());
     policy_batch_ = std::move(policy_batch);
     has_submitted_policy_ = true;
   });
@@ -274,7 +281,7 @@ BatchIndex LogWriter::finish_policy(Epoch epoch, const nat::Policy& policy) {
   {
     const std::lock_guard guard(seal_mutex_);
     // Another policy batch is the first one of a later epoch.
-    if (policy_batch_ && policy_batch_->policy.get() == &policy) policy_batch_.reset();
+    if (policy_batch_ && policy_batch_->policy.get() == &policy) clear_policy_batch();
   }
   network_.wake();
   std::unique_lock lock(operator_mutex_);

@@ -33,6 +33,8 @@ class LogWriter {
   void start(Epoch epoch, bool is_recovery, const log::History& history = {});
   bool seal_batch(bool is_probing = false);
   [[nodiscard]] bool has_pending_batch();
+  // Of the policy that waits for seal_batch(), or 0.
+  [[nodiscard]] std::size_t get_pending_policy_bytes() const { return pending_policy_bytes_.get(); }
   // For how long another task has kept seal_batch() from sealing. A pause of the link task does not count.
   [[nodiscard]] MonotonicNs get_blocked_ns() const { return blocked_ns_; }
   // Until this call, a truncation may replace the epoch by the rest of an earlier primary's reload, whose
@@ -101,6 +103,7 @@ class LogWriter {
   [[nodiscard]] bool needs_running_clock() const;
   void begin_epoch(MonotonicNs now_ns);
   void reset_blocked_time();
+  void clear_policy_batch();
   bool append_batch(MonotonicNs now_ns, bool is_probing = false);
   // Needs operator_mutex_, except for PolicyBatch::starts_epoch. Does nothing unless has_appended_policy().
   void install_appended_policy();
@@ -141,6 +144,7 @@ class LogWriter {
   std::optional<PolicyBatch> first_policy_batch_
       GUARDED_BY(seal_mutex_);  // From prepare_epoch() to begin_epoch().
   std::optional<PolicyBatch> policy_batch_ GUARDED_BY(seal_mutex_);
+  Relaxed<std::size_t> pending_policy_bytes_;  // Of either of those two. Written under seal_mutex_.
   AppendedPolicy appended_policy_;  // The link task's while the next is false, and otherwise the installer's.
   std::atomic<bool> has_appended_policy_{false};
   bool has_submitted_policy_ GUARDED_BY(operator_mutex_) = false;

@@ -311,6 +311,45 @@ TEST_F(CommitLagTest, LargeBarrierGetsTheTimeThatItNeeds) {
   EXPECT_EQ(world_.log_checker.get_epoch_count(), 1);
 }
 
+class LargePolicyTest : public MemberTest {
+ protected:
+  // Returns once node 0 has appended a policy of about size_bytes.
+  void append_policy(std::size_t size_bytes) {
+    constexpr std::size_t kEncodedPrefixBytes = 5;
+    start_group({.log_bytes = 8 << 20, .compares_digests = false});
+    nat::NatSettings settings = create_nat_settings(0);
+    settings.exempt_destinations.assign(size_bytes / kEncodedPrefixBytes, {Ipv4Address{0xC0000200}, 24});
+    get_process(0).change_settings(std::move(settings), [](const auto& /*refusal*/) {});
+    const log::BatchLog& log = get_process(0).get_components().log;
+    const std::uint64_t end_bytes = log.get_appended_bytes() + size_bytes;
+    ASSERT_TRUE(
+        world_.run_until([&] { return log.get_appended_bytes() >= end_bytes; }, kSecondNs, kMicrosecondNs));
+  }
+  bool has_election(MonotonicNs timeout_ns) {
+    return world_.run_until([this] { return world_.log_checker.get_epoch_count() > 1; }, timeout_ns);
+  }
+};
+
+TEST_F(LargePolicyTest, TheLinkThreadsWorkOnItCausesNoElection) {
+  append_policy(1 << 20);
+  get_process(0).stall_tasks("link", 40 * kMillisecondNs);
+  EXPECT_FALSE(has_election(kSecondNs));
+  get_process(0).crash();
+  EXPECT_TRUE(has_election(kRoundNs));
+}
+
+TEST_F(LargePolicyTest, ACrashMeanwhileIsNoticedLater) {
+  append_policy(1 << 20);
+  get_process(0).crash();
+  EXPECT_TRUE(has_election(group::kLargeBatchDelayNs + kRoundNs));
+}
+
+TEST_F(LargePolicyTest, ASmallOneDelaysNoElection) {
+  append_policy(64 << 10);
+  get_process(0).stall_tasks("link", 40 * kMillisecondNs);
+  EXPECT_TRUE(has_election(kRoundNs));
+}
+
 TEST_F(CommitLagTest, IdleReservationsPauseWhileAReplicasReplayIsLate) {
   start_group();
   const auto is_paused = [this] {

@@ -109,7 +109,13 @@ bool append_policy_batch(const NatState& state, log::Sequencer& sequencer, log::
                          log::BatchHeader header, Policy& policy, Bytes body) {
   header.kind = log::BatchKind::kPolicy;
   header.position.batch = sequencer.get_open_batch();
-  if (!log.append(log::BatchView(log::build_batch(header, body).data()))) return false;
+  // In place, since the link thread would spend most of its time on a copy's page faults.
+  const MutableBytes batch = log.reserve(sizeof header + (body.size() + log::kLogWordBytes - 1) /
+                                                             log::kLogWordBytes * log::kLogWordBytes);
+  if (batch.empty()) return false;
+  std::fill(std::ranges::copy(body, batch.begin() + sizeof header).out, batch.end(), 0);
+  log::finish_batch(header, batch);
+  log.publish();
   sequencer.open_batch(header.position.batch + 1);
   policy.set_batch(header.position.batch, state.share_policy().get());
   return true;
