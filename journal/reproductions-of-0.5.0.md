@@ -34,6 +34,9 @@ fetching voter's stopped at the election. So four scripts were ported to `tests/
 
 With 0.3.0 (9639e88), the first three replacements fail: c keeps the other history and the group stays degraded, all 500 connections are lost, and c exits. The fourth was not seen to fail.
 
+The last two now also have scripts in `tests/known_bugs`, which check the connections, ports and rules on real processes. With the mutant `compare_across_histories`, `recover_elects_abandoned_branch` loses all 1,000 connections and the rule.
+`recover_ignores_fetching_nodes_disk` accepts that the nodes resume by themselves, and was not seen to fail.
+
 The last three scripts also ran as adapted copies:
 
 | Change | Result |
