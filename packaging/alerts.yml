@@ -61,9 +61,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The connection table of {{ or $labels.shard $labels.job }} is over 90% full. Raise nat.max_connections."
+      - alert: FtnatNat64TableNearlyFull
+        expr: >-
+          max by (job, shard) (last_over_time(ftnat_nat64_subscribers[2m]) / last_over_time(ftnat_nat64_max_subscribers[2m])) > 0.85
+          or max by (job, shard) (last_over_time(ftnat_nat64_hosts[2m]) / last_over_time(ftnat_nat64_max_hosts[2m])) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A NAT64 table of {{ or $labels.shard $labels.job }} is nearly full. Raise nat64.max_subscribers or nat64.max_hosts."
       - alert: FtnatCapacityDrops
         expr: >-
-          rate(ftnat_dropped_packets_total{reason=~"pool_exhausted|address_exhausted|table_full|inbound_limit|overload|receive_overflow|log_full|hold_queue_full|disk_wait"}[5m]) > 0
+          rate(ftnat_dropped_packets_total{reason=~"pool_exhausted|address_exhausted|table_full|nat64_table_full|inbound_limit|overload|receive_overflow|log_full|hold_queue_full|disk_wait"}[5m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

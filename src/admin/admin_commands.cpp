@@ -240,10 +240,11 @@ nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {
 nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   const std::string address = request.value("address", "");
   QueryResult<nlohmann::json> result;
+  node_.wait_for_counts();
   try {
     node_.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
       result = describe_subscriber(state, policy, address, node_.get_group_time());
-      return result.batch;
+      return std::max(result.batch, node_.get_applied_batch());  // The counters have no batch of their own.
     });
   } catch (const InputError& error) {
     // An IPv6 subscriber has no rows while all of its packets are dropped.

@@ -37,18 +37,28 @@ nlohmann::json AdminCommands::list_counters(const nlohmann::json& request, const
   // Without should_forward, the client asks for this node's counters: a replica answers as far as it has
   // replayed.
   const group::MemberStatus status = node_.get_member_status();
-  if (request.value("should_forward", false) || status.role != group::Role::kReplica ||
-      !status.peers[status.primary].is_reachable)
+  const bool is_linearizable = request.value("should_forward", false) ||
+                               status.role != group::Role::kReplica ||
+                               !status.peers[status.primary].is_reachable;
+  if (is_linearizable) {
     node_.wait_for_read_barrier();
+    node_.wait_for_counts();
+  }
   std::uint64_t count = 0;
   fmt::memory_buffer line;
   for (std::uint32_t index = 0, end_index = 1; index < end_index; index += kScanSubscriberCount) {
     check_client();
     std::vector<SubscriberCounters> rows;
-    node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
+    const auto read_rows = [&](const nat::NatState& state, const nat::Policy& policy) {
       rows = read_counters(state, policy, index);
       end_index = policy.get_numbering().get_count();
-    });
+      return node_.get_applied_batch();
+    };
+    if (is_linearizable) {
+      node_.read_committed_state(read_rows);
+    } else {
+      node_.read_state(read_rows);
+    }
     for (const auto& [address, outbound, inbound] : rows) {
       line.clear();
       fmt::format_to(

@@ -94,7 +94,8 @@ nlohmann::json look_up_connections(NodeControl& node, RequestForwarder& forwarde
     stop_source.request_stop();
     check_client();
   };
-  const auto ask_peer = [&, deadline_ns = get_monotonic_ns() + kRequestTimeoutNs](NodeIndex peer) {
+  const auto ask_peer = [&, deadline_ns = get_monotonic_ns() + kRequestTimeoutNs +
+                                          query.get_search_timeout_ns()](NodeIndex peer) {
     nlohmann::json connections = nlohmann::json::array();
     const AdminLineSink add_connection = [&](std::string_view line) {
       if (line != kKeepaliveLine) return connections.push_back(parse_admin_line(line));

@@ -246,6 +246,16 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
       add_count(index, &metrics::PoolCounts::addresses, 1);
       add_count(index, &metrics::PoolCounts::total_blocks, policy.get_blocks().get_blocks_per_address(index));
       add_count(index, &metrics::PoolCounts::used_blocks, owned_count - spare_count);
+      const std::uint32_t assigned_count = policy.count_assigned_blocks(index);
+      const std::uint32_t first_block = policy.get_blocks().get_first_block(index);
+      std::uint32_t taken_count = 0;
+      for (std::uint32_t block = first_block; block < first_block + assigned_count; ++block) {
+        if (state.pool.is_allocated(block) ||
+            ((has_pinned_blocks || has_withheld_blocks) && state.pool.is_spare(block)))
+          ++taken_count;
+      }
+      add_count(index, &metrics::PoolCounts::assigned_blocks, assigned_count);
+      add_count(index, &metrics::PoolCounts::taken_assigned_blocks, taken_count);
     } else {
       status.excluded_addresses += find_unpooled_state(policy, index) == UnpooledState::kExcluded ? 1 : 0;
       const bool is_draining = owned_count != spare_count ||
@@ -263,8 +273,10 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
   }
   for (const std::uint32_t block : static_blocks) {
     if (const std::uint32_t index = policy.get_blocks().get_address_index(block);
-        policy.get_pool(index) != nat::kNoPool)
+        policy.get_pool(index) != nat::kNoPool) {
       add_count(index, &metrics::PoolCounts::unavailable_blocks, 1);
+      add_count(index, &metrics::PoolCounts::taken_assigned_blocks, policy.is_assigned_block(block) ? 1 : 0);
+    }
   }
   for (const nat::PoolRange& range : policy.get_data().subscriber_ranges)
     status.draining_subscribers += range.state == nat::AddressState::kDraining ? range.count : 0;

@@ -143,6 +143,10 @@ metrics::NodeStatus AdminCommands::get_status() {
     node_.read_state([&](const nat::NatState& state, const nat::Policy& policy) {
       status.pool = describe_pool(state, policy, node_.get_group_time());
       status.firewall_hits = get_firewall_hits(state, policy);
+      if (const nat::Nat64Settings& nat64 = policy.get_settings().nat64; nat64.is_enabled()) {
+        status.nat64 = {state.bindings.get_used_prefixes().get_count(), nat64.get_max_subscribers(),
+                        state.bindings.get_used_hosts().get_count(), nat64.get_max_hosts()};
+      }
     });
   } catch (const std::runtime_error& error) {
     log_debug("the status has no pool: {}", error.what());

@@ -67,6 +67,11 @@ class NodeControl {
   // Returns once the rows have every change that was committed before the call. Throws NotPrimaryError if the
   // node has no read lease, or loses it first.
   virtual void wait_for_read_barrier() const = 0;
+  // Returns once the traffic counters have every batch that the rows had at the call. Throws
+  // std::runtime_error after a timeout.
+  virtual void wait_for_counts() const = 0;
+  // Neither the rows nor the counters have a later one.
+  [[nodiscard]] virtual BatchIndex get_applied_batch() const = 0;
   // Like read_state(), but needs a read lease in every role. `function` returns the newest batch that
   // it has seen, and is repeated if that does not commit. Returns the rows' slot version. Throws
   // NotPrimaryError if they do not follow the log, and std::runtime_error if nothing commits.

@@ -171,6 +171,7 @@ nlohmann::json describe_address_use(const nat::NatState& state, const nat::Polic
   const std::optional<UnpooledState> unpooled_state = find_unpooled_state(policy, index);
   // See PortPool::is_kept_for_others().
   const char* const status = unpooled_state ? kUnpooledStateNames[static_cast<std::size_t>(*unpooled_state)]
+                             : policy.count_assigned_blocks(index) == block_count  ? "assigned"
                              : !state.pool.is_available(index) && spare_count == 0 ? "full"
                              : used_count >= block_count - block_count / 16        ? "nearly_full"
                                                                                    : "available";

@@ -11,6 +11,7 @@
 #include "base/background_loop.h"
 #include "base/errors.h"
 #include "base/logging.h"
+#include "base/name_resolution.h"
 #include "base/socket.h"
 #include "base/threads.h"
 
@@ -191,6 +192,7 @@ class HttpsServer::Listener {
         listen_step_("listening at the API's address " + address),
         thread_(start_background_loop([this] { return poll_clients(); })) {}
   ~Listener() {
+    is_stopping_ = true;
     thread_ = {};
     for (const Client& client : clients_) shutdown(client.socket.get(), SHUT_RDWR);
   }
@@ -212,7 +214,8 @@ class HttpsServer::Listener {
   void open_socket() {
     configure_thread("api", {});
     const auto [host, port] = parse_host_port(address_).value();
-    const std::optional<Endpoint> endpoint = resolve_endpoint({std::string(host), port});
+    const std::optional<Endpoint> endpoint =
+        resolve_endpoint({std::string(host), port}, [this] { return is_stopping_.load(); });
     if (!endpoint) throw std::runtime_error("the host has no IPv4 address");
     FileDescriptor socket = create_bound_socket(SOCK_STREAM, *endpoint);
     check_system_call(listen(socket.get(), SOMAXCONN), "listen");
@@ -311,6 +314,7 @@ class HttpsServer::Listener {
   const Handler handler_;
   const HttpsLimits limits_;
   std::atomic<std::size_t> request_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
 
   // Owned by thread_.
   RetriedStep listen_step_;

@@ -10,6 +10,7 @@
 #include "audit/ipfix_encoder.h"
 #include "audit/syslog_encoder.h"
 #include "base/errors.h"
+#include "base/name_resolution.h"
 #include "base/socket.h"
 
 namespace ftnat::audit {
@@ -48,10 +49,11 @@ std::vector<Collector> list_collectors(const config::TelemetryConfig& config) {
   return collectors;
 }
 
-CollectorConnection::CollectorConnection(const Collector& collector)
+CollectorConnection::CollectorConnection(const Collector& collector,
+                                         const std::function<bool()>& should_abandon)
     : uses_tcp_(collector.uses_tcp()), socket_(create_socket(uses_tcp_ ? SOCK_STREAM : SOCK_DGRAM)) {
   const auto [host, port] = parse_host_port(collector.address).value();
-  const std::optional<Endpoint> endpoint = resolve_endpoint({host, port});
+  const std::optional<Endpoint> endpoint = resolve_endpoint({host, port}, should_abandon);
   if (!endpoint) throw std::runtime_error("cannot resolve " + host);
   if (uses_tcp_) {
     set_socket_option(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT,

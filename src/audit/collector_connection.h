@@ -32,8 +32,9 @@ class CollectorConnection {
   static constexpr MonotonicNs kAcknowledgmentTimeoutNs = 30 * kSecondNs;
   static constexpr MonotonicNs kConnectTimeoutNs = 2 * kSecondNs;
 
-  // The first send reports a refused connection.
-  explicit CollectorConnection(const Collector& collector);
+  // The first send reports a refused connection. should_abandon() ends a wait for DNS.
+  explicit CollectorConnection(
+      const Collector& collector, const std::function<bool()>& should_abandon = [] { return false; });
 
   // Over TCP, returns once the collector has acknowledged every byte. check_deadline() may throw to end a
   // wait.

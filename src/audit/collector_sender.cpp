@@ -13,6 +13,7 @@ constexpr std::chrono::milliseconds kPollInterval(50);
 constexpr std::chrono::milliseconds kClosePollInterval(5);
 constexpr std::chrono::milliseconds kRetryInterval(500);
 constexpr MonotonicNs kStopTimeoutNs = 2 * kSecondNs;
+constexpr MonotonicNs kResolutionStopTimeoutNs = 500 * kMillisecondNs;
 // Some servers answer the end of a stream with a RST, within this time. A restarted host does so only once.
 constexpr MonotonicNs kMaxAbortiveCloseNs = 500 * kMillisecondNs;
 // A connection that fails sooner counts as refused.
@@ -104,7 +105,7 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
       return false;
     // Even if nothing is due, so that a later crash of the collector shows.
     is_replacing_ = false;
-    open_connection();
+    open_connection(stop_token);
   }
   if (!is_exporting) backlog_ = {};
   ExportBatches round =
@@ -118,7 +119,7 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
   }
   if (event_count != 0) {
     const auto check_deadline = [&] { check_stop_deadline(stop_token); };
-    if (!connection_) open_connection();
+    if (!connection_) open_connection(stop_token);
     if (!round.events.empty()) connection_->send_events(round.events, check_deadline);
     if (!round.connections.empty())
       connection_->send_connections(round.connections, round.connection_clock_error, check_deadline);
@@ -132,8 +133,10 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
   return event_count != 0;
 }
 
-void CollectorSender::open_connection() {
-  connection_.emplace(collector_);
+void CollectorSender::open_connection(const std::stop_token& stop_token) {
+  connection_.emplace(collector_, [&, start_ns = get_monotonic_ns()] {
+    return stop_token.stop_requested() && get_monotonic_ns() - start_ns >= kResolutionStopTimeoutNs;
+  });
   connection_start_ns_ = clock_.get_monotonic_ns();
 }
 

@@ -66,7 +66,7 @@ class CollectorSender {
   bool run_round(const std::stop_token& stop_token);
   void handle_failure();
   void close_connections();
-  void open_connection();
+  void open_connection(const std::stop_token& stop_token);
   [[nodiscard]] bool is_replacement_due(MonotonicNs now_ns, bool is_exporting);
   void shut_down_connection();
   void poll_closing_connection();

@@ -1,5 +1,5 @@
-// Copies the connection records that a fleet's member lacks from its peers, once after each start. A fleet
-// replaces members routinely, and nothing reads the files of a retired one.
+// Copies the connection records that a node lacks from its peers, once after each start, so that the
+// records outlast the replacement of every machine.
 //
 // Each channel carries one request and one reply, so the requester uses its disk only between channels. It
 // lists a peer's batches, asks for the *segment* that has the newest one that it lacks, reads that in chunks,

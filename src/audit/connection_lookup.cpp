@@ -232,6 +232,14 @@ ConnectionQuery ConnectionQuery::parse(const nlohmann::json& request) {
   return query;
 }
 
+// A day takes about 1 s of CPU time, at the lowest priority.
+MonotonicNs ConnectionQuery::get_search_timeout_ns() const {
+  constexpr std::int64_t kDayDurationMs = 86'400'000;
+  constexpr std::int64_t kMaxDayCount = 8640;
+  return std::min((time.last_ms - search_start_ms).get_value() / kDayDurationMs, kMaxDayCount) * 10 *
+         kSecondNs;
+}
+
 bool ConnectionQuery::matches(const nat::ConnectionEvent& event) const {
   return remote.matches(event.remote) && external.matches(event.external) &&
          (protocol == packet::Protocol::kNone || protocol == event.protocol) &&

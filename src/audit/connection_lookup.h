@@ -16,6 +16,8 @@ struct ConnectionQuery {
 
   // From the members of a `lookup` request with "remote". Throws InputError.
   static ConnectionQuery parse(const nlohmann::json& request);
+  // What a search of its period may take beyond the timeout of any other request.
+  [[nodiscard]] MonotonicNs get_search_timeout_ns() const;
   // Ignores the time.
   [[nodiscard]] bool matches(const nat::ConnectionEvent& event) const;
 

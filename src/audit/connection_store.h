@@ -1,7 +1,7 @@
 // Writes a node's connection records to its own files, and removes the oldest ones.
 //
 // Every node derives the records from the committed batches, and what one lacks after a crash, another has.
-// Look-ups and the export merge them, so only a fleet's members copy files (ConnectionBackfill). A slow or
+// Look-ups and the export merge them, so a node copies files only at a start (ConnectionBackfill). A slow or
 // full disk leaves a gap, and delays nothing.
 #pragma once
 

@@ -25,7 +25,8 @@ nlohmann::json find_connections(const OperatorOptions& options, const std::files
           audit::search_connection_files(node.data_directory / audit::kConnectionDirectoryName, query));
     return audit::merge_connection_results(results, query);
   }
-  return send_group_request(nodes, request);
+  return send_group_request(nodes, request, {},
+                            kOperationTimeoutMs + convert_to_whole_ms(query.get_search_timeout_ns()));
 }
 
 }  // namespace

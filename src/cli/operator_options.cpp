@@ -75,9 +75,9 @@ const NodeReply& find_newest_node(const std::vector<NodeReply>& nodes) {
 }
 
 nlohmann::json send_group_request(const std::vector<NodeReply>& nodes, nlohmann::json request,
-                                  const admin::AdminLineSink& handle_line) {
+                                  const admin::AdminLineSink& handle_line, std::uint32_t timeout_ms) {
   request["should_forward"] = true;
-  return admin::send_admin_request(find_newest_node(nodes).node.admin_socket, request, kOperationTimeoutMs,
+  return admin::send_admin_request(find_newest_node(nodes).node.admin_socket, request, timeout_ms,
                                    handle_line);
 }
 

@@ -41,7 +41,8 @@ std::vector<NodeReply> query_nodes(const OperatorOptions& options);
 const NodeReply& find_newest_node(const std::vector<NodeReply>& nodes);
 // Sends `request` to the newest of `nodes`, which forwards it to the primary if necessary.
 nlohmann::json send_group_request(const std::vector<NodeReply>& nodes, nlohmann::json request,
-                                  const admin::AdminLineSink& handle_line = {});
+                                  const admin::AdminLineSink& handle_line = {},
+                                  std::uint32_t timeout_ms = kOperationTimeoutMs);
 // The same for a listing. Its lines become the array "items" of the result, as in the HTTPS API.
 nlohmann::json request_listing(const OperatorOptions& options, const nlohmann::json& request);
 

@@ -154,7 +154,8 @@ void print_usage(const NodeStatus& status, const std::optional<Rates>& rates) {
   fmt::print("Table        {} of {} entries\n", status.table_entries, status.table_capacity);
   if (const auto& recovery = status.recovery) {
     fmt::print("Recovered    {}, {}\n", audit::format_wall_time(recovery->time_ms),
-               recovery->automatic_count == 0 ? "by `ftnat recover`" : "automatically");
+               recovery->automatic_count == 0 ? "by `ftnat recover` or a start without replication"
+                                              : "automatically");
   }
   if (status.pool) {
     print_pool(*status.pool);
@@ -170,6 +171,10 @@ void print_warnings(const NodeStatus& status) {
   if (!status.config_mismatch.empty()) fmt::print("Warning: {}: {}\n", status.node, status.config_mismatch);
   if (status.audit && status.audit->gaps != 0)
     fmt::print("Warning: {}: the audit trail has a gap\n", status.node);
+  if (status.connection_records && status.pending_record_sources) {
+    fmt::print("Warning: {}: it has yet to copy the connection records of {}\n", status.node,
+               fmt::join(*status.pending_record_sources, " and "));
+  }
   if (std::abs(status.wall_clock_offset_ms) > kNegligibleClockErrorMs) {
     fmt::print("Warning: {}: its wall clock differs from its peers' by {:+.3f} s\n", status.node,
                status.wall_clock_offset_ms / 1000.0);

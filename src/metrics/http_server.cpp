@@ -10,6 +10,7 @@
 
 #include "base/address.h"
 #include "base/logging.h"
+#include "base/name_resolution.h"
 #include "base/threads.h"
 
 namespace ftnat::metrics {
@@ -23,6 +24,16 @@ using ErrorCode = boost::system::error_code;
 constexpr std::chrono::milliseconds kRetryInterval(100);
 constexpr unsigned kBadRequest = 400;
 constexpr unsigned kMethodNotAllowed = 405;
+
+std::optional<Tcp::endpoint> resolve_listen_address(const std::string& address) {
+  const auto [host, port] = parse_host_port(address).value();
+  asio::io_context context;
+  ErrorCode error;
+  const auto entries = Tcp::resolver(context).resolve(host, std::to_string(port), error);
+  if (entries.empty()) return std::nullopt;
+  // IPv4 addresses sort first. A name may also have an IPv6 address on a host without IPv6.
+  return *std::set<Tcp::endpoint>(entries.begin(), entries.end()).begin();
+}
 
 }  // namespace
 
@@ -69,10 +80,12 @@ class HttpServer::Listener {
 
   void open_acceptor() {
     try {
-      const auto [host, port] = parse_host_port(address_).value();
-      const auto entries = Tcp::resolver(context_).resolve(host, std::to_string(port));
-      // IPv4 addresses sort first. A name may also have an IPv6 address on a host without IPv6.
-      acceptor_ = Tcp::acceptor(context_, *std::set<Tcp::endpoint>(entries.begin(), entries.end()).begin());
+      const auto resolve = [address = address_] { return resolve_listen_address(address); };
+      const std::optional<Tcp::endpoint> endpoint =
+          parse_endpoint(address_) ? resolve()
+                                   : run_resolver_thread(resolve, [this] { return context_.stopped(); });
+      if (!endpoint) throw boost::system::system_error(asio::error::host_not_found);
+      acceptor_ = Tcp::acceptor(context_, *endpoint);
     } catch (const boost::system::system_error& error) {
       if (!std::exchange(has_warned_, true))
         log_warning("metrics_address {} is in use or not local; retrying ({})", address_, error.what());

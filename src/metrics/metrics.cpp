@@ -71,22 +71,31 @@ void add_state_metrics(MetricList& list, const NodeStatus& status) {
   list.add_value("table_entries", status.table_entries, "Connections in the table, closed ones included.");
   list.add_value("table_capacity", status.table_capacity, "The value of nat.max_connections.");
   if (const auto& pool = status.pool) {
-    list.add_value("pool_used_blocks", pool->used_blocks + pool->unavailable_blocks,
+    list.add_value("pool_used_blocks", pool->count_taken_shared_blocks(),
                    "Port blocks that are held, in quarantine or around a static mapping.");
     list.add_value("pool_spare_blocks", pool->spare_blocks,
                    "Port blocks that are reserved and have had no mapping.");
     list.add_value("pool_has_unknown_ports", pool->has_unknown_ports ? 1 : 0,
                    "1 while a port can be bound twice, after a recovery without two intact states.");
-    list.add_value("pool_blocks", pool->total_blocks, "Port blocks in the pool.");
+    list.add_value("pool_blocks", pool->count_shared_blocks(),
+                   "Port blocks in the pool, without those that a deterministic pool assigns.");
     NamedCounts used_blocks;
     NamedCounts total_blocks;
     for (const NamedPoolStatus& named : pool->pools) {
-      used_blocks[named.name] = named.used_blocks + named.unavailable_blocks;
-      total_blocks[named.name] = named.total_blocks;
+      used_blocks[named.name] = named.count_taken_shared_blocks();
+      total_blocks[named.name] = named.count_shared_blocks();
     }
     list.add_counts("named_pool_used_blocks", "pool", used_blocks,
                     "The part of pool_used_blocks in one pool.");
     list.add_counts("named_pool_blocks", "pool", total_blocks, "The part of pool_blocks in one pool.");
+  }
+  if (const auto& nat64 = status.nat64) {
+    list.add_value("nat64_subscribers", nat64->subscriber_count,
+                   "IPv6 subscribers in their table, idle ones included.");
+    list.add_value("nat64_max_subscribers", nat64->max_subscriber_count,
+                   "The value of nat64.max_subscribers.");
+    list.add_value("nat64_hosts", nat64->host_count, "IPv6 hosts in their table.");
+    list.add_value("nat64_max_hosts", nat64->max_host_count, "The value of nat64.max_hosts.");
   }
   list.add_value("resident_bytes", status.resident_bytes, "Resident memory of the process.");
   list.add_value("log_bytes_total", status.log_bytes, "Bytes appended to the log.");

@@ -3,6 +3,7 @@
 // JSON key, which users' scripts depend on.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -37,6 +38,16 @@ struct PoolCounts {
   std::uint64_t spare_blocks = 0;
   // Not used, yet not available: around a static mapping, or spare during a recovery quarantine.
   std::uint64_t unavailable_blocks = 0;
+  // These two are only for the metrics, so they have no key. The parts of total_blocks, and of used_blocks
+  // and unavailable_blocks, that a deterministic pool assigns: no other subscriber could take them.
+  std::uint64_t assigned_blocks = 0;
+  std::uint64_t taken_assigned_blocks = 0;
+
+  [[nodiscard]] std::uint64_t count_shared_blocks() const { return total_blocks - assigned_blocks; }
+  [[nodiscard]] std::uint64_t count_taken_shared_blocks() const {
+    return used_blocks + unavailable_blocks -
+           std::min(used_blocks + unavailable_blocks, taken_assigned_blocks);
+  }
 };
 
 struct NamedPoolStatus : PoolCounts {
@@ -53,6 +64,13 @@ struct PoolStatus : PoolCounts {
   // That quarantine may lack ports that are in use, so a port can be bound twice.
   bool has_unknown_ports = false;
   std::vector<NamedPoolStatus> pools;  // The default one first.
+};
+
+struct Nat64Status {
+  std::uint64_t subscriber_count = 0;
+  std::uint64_t max_subscriber_count = 0;
+  std::uint64_t host_count = 0;
+  std::uint64_t max_host_count = 0;
 };
 
 struct AuditStatus {
@@ -135,9 +153,10 @@ struct NodeStatus : CommonStatus {
   std::optional<ExportStatus> ipfix;                         // If enabled.
   std::optional<ExportStatus> syslog;                        // If enabled.
   std::optional<RecoveryStatus> recovery;                    // If the group has had one.
-  // On a fleet's member, while there are any: the peers whose connection records it has yet to copy.
+  // While there are any: the peers whose connection records it has yet to copy.
   std::optional<std::vector<std::string>> pending_record_sources;
   bool is_network_unreachable = false;  // See PathQuality. Only for the metrics, so it has no key.
+  std::optional<Nat64Status> nat64;     // Likewise. On the primary, if NAT64 is enabled.
 };
 
 void to_json(nlohmann::json& json, const NodeStatus& status);

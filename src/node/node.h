@@ -76,6 +76,10 @@ class Node final : public admin::NodeControl {
     return components_.get_minimum_level();
   }
   void wait_for_read_barrier() const override;
+  void wait_for_counts() const override;
+  [[nodiscard]] BatchIndex get_applied_batch() const override {
+    return components_.follower.state.get_applied_batch();
+  }
   replica::SlotVersion read_committed_state(
       const std::function<BatchIndex(const nat::NatState&, const nat::Policy&)>& function) const override;
 
@@ -97,8 +101,8 @@ class Node final : public admin::NodeControl {
   const std::unique_ptr<recovery::MemoryOverlay> files_;
   const port::TrafficPort port_;
   const std::unique_ptr<audit::ConnectionStore> connection_store_;
-  const std::unique_ptr<audit::ConnectionBackfill> connection_backfill_;  // Null outside a fleet.
-  const std::unique_ptr<audit::EventExporter> event_exporter_;            // The trail calls it.
+  const std::unique_ptr<audit::ConnectionBackfill> connection_backfill_;
+  const std::unique_ptr<audit::EventExporter> event_exporter_;  // The trail calls it.
   const std::unique_ptr<audit::AuditTrail> audit_trail_;
   audit::BackfillServer backfill_server_{audit_trail_.get(), event_exporter_.get(), connection_store_.get()};
   std::mutex admin_channel_mutex_;

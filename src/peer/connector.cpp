@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/logging.h"
+#include "base/name_resolution.h"
 #include "base/threads.h"
 
 namespace ftnat::peer {
@@ -169,7 +170,10 @@ void Connector::run_resolver(NodeIndex peer) {
     state.has_other_dialer = false;
     const auto is_outdated = [&] { return is_stopping_ || address != state.address; };
     lock.unlock();
-    const auto endpoint = resolve_endpoint(address);
+    const auto endpoint = resolve_endpoint(address, [this] {
+      const std::lock_guard guard(mutex_);
+      return is_stopping_;
+    });
     lock.lock();
     if (is_outdated()) continue;
     if (endpoint) {

@@ -41,6 +41,8 @@ struct PrimaryNode final : NodeControl {
   void set_foreign_addresses(nat::ForeignAddresses /*addresses*/) override { std::abort(); }
   void read_state(const StateReader& /*function*/) const override { std::abort(); }
   void wait_for_read_barrier() const override { std::abort(); }
+  void wait_for_counts() const override { std::abort(); }
+  [[nodiscard]] BatchIndex get_applied_batch() const override { std::abort(); }
   [[nodiscard]] replica::SlotVersion read_committed_state(
       const CommittedStateReader& /*function*/) const override {
     std::abort();

@@ -424,6 +424,16 @@ TEST_F(ConnectionRecords, OtherFilesTakeTheRecordsSpaceOnlyGraduallyAndIfThatRes
   EXPECT_LT(statistics->size_bytes.get(), size_bytes * 6 / 10);
 }
 
+TEST_F(ConnectionRecords, TheTimeoutOfASearchGrowsWithItsPeriod) {
+  const auto get_timeout_ns = [](const char* start_time) {
+    return ConnectionQuery::parse({{"remote", ":443"}, {"at", start_time}, {"until", "2027-07-01T00:00:00Z"}})
+        .get_search_timeout_ns();
+  };
+  EXPECT_EQ(get_timeout_ns("2027-06-30T23:00:00Z"), 0);
+  EXPECT_EQ(get_timeout_ns("2027-01-02T00:00:00Z"), 1800 * kSecondNs);
+  EXPECT_EQ(get_timeout_ns("1990-01-01T00:00:00Z"), 86'400 * kSecondNs);
+}
+
 TEST_F(ConnectionRecords, TheLastFileIsFinishedOnceNoClassIsLogged) {
   ConnectionStore store(make_options("a"));
   record_batches(store, 1, 10);

@@ -280,9 +280,10 @@ class FoldedFork : public ImpliedReleases, public testing::WithParamInterface<bo
     Holders holders = lost_holders_;
     const std::vector<GroupFiles> groups = list_groups();
     for (const nat::NatEvent& event : derive_implied_releases(groups, list_ended_histories(groups).at(0))) {
-      EXPECT_EQ(holders[Endpoint(event.external_address, event.first_port)], event.inside_address.value);
+      const Endpoint block{event.external_address, event.first_port};
+      EXPECT_EQ(holders[block], event.inside_address.value);
       EXPECT_EQ(event.wall_time_ms, log_[recovery_index_].header.wall_time_ms - 1);
-      holders.erase({event.external_address, event.first_port});
+      holders.erase(block);
     }
     return holders;
   }

@@ -276,6 +276,26 @@ TEST(AlertRules, EachLossOfConnectionRecordsFires) {
 )");
 }
 
+TEST(AlertRules, EachNat64TableFiresBeforeAndWhileItRefuses) {
+  run_alert_test(R"(
+    input_series:
+      - {series: 'ftnat_nat64_subscribers{job="ftnat", shard="north"}', values: 86x40}
+      - {series: 'ftnat_nat64_max_subscribers{job="ftnat", shard="north"}', values: 100x40}
+      - {series: 'ftnat_nat64_hosts{job="ftnat", shard="south"}', values: 91x40}
+      - {series: 'ftnat_nat64_max_hosts{job="ftnat", shard="south"}', values: 100x40}
+      - {series: 'ftnat_nat64_subscribers{job="ftnat", shard="west"}', values: 80x40}
+      - {series: 'ftnat_nat64_max_subscribers{job="ftnat", shard="west"}', values: 100x40}
+      - {series: 'ftnat_dropped_packets_total{job="ftnat", shard="east", reason="nat64_table_full"}', values: 0+1x40}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="FtnatNat64TableNearlyFull", shard="north"}', value: 1}
+          - {labels: '{alertname="FtnatNat64TableNearlyFull", shard="south"}', value: 1}
+          - {labels: '{alertname="FtnatCapacityDrops", shard="east"}', value: 1}
+)");
+}
+
 TEST(AlertRules, PromtoolAcceptsThem) {
   const CommandResult result = run_program({"promtool", "check", "rules", FTNAT_ALERTS_FILE});
   EXPECT_EQ(result.exit_code, 0) << result.output;

@@ -71,6 +71,33 @@ TEST_F(OperationsLinkStall, OneBeyondTheElectionTimeoutLosesNoPacket) {
   run_under_load([&] { stall_link_thread(primary, 80); });
 }
 
+// That thread adds up the traffic counts.
+TEST_F(OperationsLinkStall, AReplicasLateDispatcherGivesNoReadingBelowThePrimarys) {
+  start_group();
+  const NodeIndex primary = wait_until_protected();
+  const NodeIndex replica = (primary + 1) % kGroupSize;
+  const auto read_packet_count = [&](NodeIndex node, const char* command) {
+    std::uint64_t count = 0;
+    const auto add_count = [&](const nlohmann::json& line) { count += line.value("/outbound/packets"_json_pointer, 0U); };
+    add_count(admin::send_admin_request(config_.nodes[node].admin_socket,
+                                        {{"command", command}, {"address", "100.64.0.1"}, {"should_forward", true}},
+                                        kHangTimeoutS * 1000, [&](std::string_view line) { add_count(admin::parse_admin_line(line)); }));
+    return count;
+  };
+  std::vector<std::future<std::uint64_t>> readings;
+  {
+    const ThreadStall stall(*nodes_[replica], "dispatch");
+    ASSERT_TRUE(wait_until([&] {
+      send_datagrams(make_requests(1, 1), Side::kInside);
+      return read_packet_count(primary, "counters") != 0;
+    }));
+    for (const char* command : {"counters", "subscriber"})
+      readings.push_back(std::async(std::launch::async, read_packet_count, replica, command));
+    for (const auto& reading : readings) reading.wait_for(std::chrono::milliseconds(300));
+  }
+  for (auto& reading : readings) EXPECT_NE(reading.get(), 0U);
+}
+
 using OperationsOperatorStall = OperationsLinkStall;
 
 TEST_F(OperationsOperatorStall, AReloadRunsOnTheNextPrimary) {

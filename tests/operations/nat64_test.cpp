@@ -134,6 +134,42 @@ TEST_P(OperationsNat64, FlowsSurviveCrashAndRestartAndCommandsNameThePrefix) {
   EXPECT_THAT(run_command({"connections"}).output, HasSubstr("Connections: 2"));
 }
 
+TEST_P(OperationsNat64, AFullTableShowsInTheMetricsAndIsNoInputError) {
+  config_.replication.standby = GetParam();
+  config_.nat.nat64 = {.prefix = kNat64Prefix,
+                       .inside_prefixes = {parse_ipv6_prefix("2001:db8:100::/40").value()},
+                       .subscriber_prefix_length = 64,
+                       .max_subscribers = 1};
+  start_group();
+  Flow flow{kHosts[0], packet::Protocol::kUdp};
+  expect_round_trip(flow);
+  const test::ByteVector bytes =
+      build_frame(test::make_ipv6_spec({.source = {{}, kHostPort}, .destination = kServer}, kHosts[1],
+                                       embed_ipv4_address(kNat64Prefix, kServer.address)));
+  CommandResult result;
+  EXPECT_TRUE(wait_until([&] {
+    port::OfferedFrame offered{{.length = static_cast<std::uint16_t>(bytes.size()), .side = Side::kInside},
+                               0};
+    network_->get_link(0).receive();
+    network_->get_link(0).acquire({&offered, 1});
+    if (offered.frame.data != nullptr) std::ranges::copy(bytes, offered.frame.data);
+    network_->get_link(0).send({&offered, 1});
+    result = run_command({"subscriber", to_string(kHosts[1])});
+    return result.output.find("nat64_table_full") != std::string::npos;
+  }));
+  EXPECT_EQ(result.exit_code, 1);
+  std::string metrics;
+  wait_until([&] {
+    metrics = run_program({"curl", "--silent", "--noproxy", "*",
+                           config_.nodes[wait_until_protected()].metrics_address + "/metrics"})
+                  .output;
+    return metrics.find("ftnat_nat64") != std::string::npos;
+  });
+  EXPECT_THAT(metrics, testing::AllOf(HasSubstr("\nftnat_nat64_subscribers 1\n"),
+                                      HasSubstr("\nftnat_nat64_max_subscribers 1\n"),
+                                      HasSubstr("\nftnat_nat64_max_hosts 4\n")));
+}
+
 INSTANTIATE_TEST_SUITE_P(Standbys, OperationsNat64,
                          testing::Values(config::Standby::kHot, config::Standby::kCold), get_standby_name);
 

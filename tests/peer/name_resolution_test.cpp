@@ -17,6 +17,7 @@ constexpr std::string_view kHostName = "peer.invalid";
 enum class Dns : std::uint8_t { kWorking, kBlocked, kFailing };
 std::atomic<Dns> dns_state = Dns::kWorking;
 std::atomic<std::uint32_t> host_address = INADDR_LOOPBACK;
+std::atomic<int> query_count = 0;
 
 }  // namespace
 
@@ -25,6 +26,7 @@ std::atomic<std::uint32_t> host_address = INADDR_LOOPBACK;
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** results) {
   static const auto resolve = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
   if (name != kHostName) return resolve(name, service, hints, results);
+  ++query_count;
   dns_state.wait(Dns::kBlocked);
   return dns_state == Dns::kFailing
              ? EAI_AGAIN
@@ -85,6 +87,15 @@ TEST_P(NameResolution, ReconnectsAndOpensBulkChannelsWithoutDns) {
                           [this] { const BlockingBulkChannel channel(dialer_->open_bulk_channel(1)); });
   ASSERT_EQ(bulk_task_.wait_for(std::chrono::seconds(10)), std::future_status::ready);
   EXPECT_NO_THROW(bulk_task_.get());
+}
+
+TEST_P(NameResolution, DoesNotDelayAStop) {
+  dns_state = GetParam();
+  const int earlier_count = query_count;
+  dialer_->set_peer_address(1, std::string(kHostName), 1);
+  ASSERT_TRUE(wait_until([&] { return query_count != earlier_count; }));
+  bulk_task_ = std::async(std::launch::async, [this] { dialer_.reset(); });
+  EXPECT_EQ(bulk_task_.wait_for(std::chrono::seconds(kHangTimeoutS)), std::future_status::ready);
 }
 
 INSTANTIATE_TEST_SUITE_P(, NameResolution, testing::Values(Dns::kBlocked, Dns::kFailing));

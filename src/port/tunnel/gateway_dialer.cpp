@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/logging.h"
+#include "base/name_resolution.h"
 #include "port/tunnel/data_socket.h"
 
 namespace ftnat::port {
@@ -46,7 +47,10 @@ void GatewayDialer::run_resolver() {
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, [this] { return is_stopping_ || should_dial_; }), !is_stopping_) {
     lock.unlock();
-    const std::optional<Endpoint> gateway = resolve_endpoint(address_);
+    const std::optional<Endpoint> gateway = resolve_endpoint(address_, [this] {
+      const std::lock_guard guard(mutex_);
+      return is_stopping_;
+    });
     is_unresolved_.set(!gateway);
     lock.lock();
     if (gateway) gateway_ = gateway;
