@@ -4,7 +4,7 @@
 // batches have branch IDs of their own, below every real one, so the two kinds are settled independently.
 //
 // The primary sends what its files have. A replica sends only what the primary lacks, as after its restart,
-// or cannot read.
+// cannot read, or cannot write because its disk hangs.
 #pragma once
 
 #include "audit/connection_store.h"

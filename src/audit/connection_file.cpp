@@ -119,6 +119,7 @@ bool ConnectionBlock::add_batch(LogPosition position, WallTimeMs time_ms,
   header.time.last_ms = std::max(header.time.last_ms, time_ms);
   const auto batch_offset = static_cast<std::uint16_t>((position.batch - header.batches.first).get_value());
   const auto time_offset_ms = static_cast<std::uint16_t>((time_ms - header.time.first_ms).get_value());
+  batch_time_offsets_ms.push_back(time_offset_ms);
   for (const nat::ConnectionEvent& event : events) {
     StoredConnection& record = records.emplace_back();
     record = {event.inside.address, event.external.address,
@@ -139,7 +140,16 @@ void ConnectionBlock::remove_batches_before(BatchIndex first) {
   if (count == 0) return;
   context.unlogged_start_ms = 0;
   std::erase_if(records, [&](const StoredConnection& record) { return record.batch_offset < count; });
-  for (StoredConnection& record : records) record.batch_offset -= count;
+  batch_time_offsets_ms.erase(batch_time_offsets_ms.begin(),
+                              batch_time_offsets_ms.begin() + static_cast<std::ptrdiff_t>(count));
+  const std::uint16_t shift_ms = std::ranges::min(batch_time_offsets_ms);
+  header.time.first_ms += WallTimeMs{shift_ms};
+  if (context.group_time_ms != 0) context.group_time_ms += GroupTimeMs{shift_ms};
+  for (std::uint16_t& offset_ms : batch_time_offsets_ms) offset_ms -= shift_ms;
+  for (StoredConnection& record : records) {
+    record.batch_offset -= count;
+    record.time_offset_ms -= shift_ms;
+  }
 }
 
 nat::ConnectionEvent ConnectionBlock::get_event(const StoredConnection& record) const {

@@ -88,6 +88,7 @@ static_assert(sizeof(ConnectionBlockHeader) == 80);
 struct ConnectionBlock {
   // Adds the batch after the last one, or the first. Returns false, with no effect, if it does not fit.
   bool add_batch(LogPosition position, WallTimeMs time_ms, std::span<const nat::ConnectionEvent> events);
+  // For a block from add_batch(). Its time then begins with that of batch `first`.
   void remove_batches_before(BatchIndex first);
   [[nodiscard]] nat::ConnectionEvent get_event(const StoredConnection& record) const;
   // Appends unlogged_ranges to `hosts`, after the last batch. The second reads them from there.
@@ -100,6 +101,7 @@ struct ConnectionBlock {
   // These two are only for writing. The ranges are null if every subscriber is logged.
   BlockContext context;
   std::shared_ptr<const UnloggedRanges> unlogged_ranges;
+  std::vector<std::uint16_t> batch_time_offsets_ms;  // Likewise. From header.time.first_ms, for each batch.
   std::vector<StoredConnection> records;
   std::vector<Ipv6Address> hosts;
 };

@@ -109,7 +109,10 @@ class DirectorySearch {
       } else if (!is_logged[index]) {
         has_unlogged_subscribers |= may_overlap;
       } else if (header.batches.branch_id.get_value() < kMinUnconfirmedBranchId) {
-        add_span({header.batches, {header.time.first_ms + error_ms, header.time.last_ms - error_ms}});
+        // After a start, release 0.5.0 gave a file's first block the time of earlier batches than it has.
+        const WallTimeMs first_ms =
+            offset == 0 && header.packed_context == 0 ? header.time.last_ms : header.time.first_ms;
+        add_span({header.batches, {first_ms + error_ms, header.time.last_ms - error_ms}});
         if (context.unlogged_start_ms != 0 && context.unlogged_start_ms < query_.search_start_ms - step_ms_)
           logging_start_ms = std::max(logging_start_ms, header.time.first_ms + error_ms);
       }

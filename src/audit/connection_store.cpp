@@ -58,6 +58,7 @@ void ConnectionStore::start_thread() {
                               configure_thread("conn-records", {});
                               retried->run([this] {
                                 write_blocks();
+                                const std::shared_ptr<void> time_guard = start_timed_operation();
                                 remove_old_files();
                               });
                             });
@@ -130,6 +131,7 @@ void ConnectionStore::add_batch(const log::BatchHeader& header, std::span<const 
 }
 
 void ConnectionStore::write_blocks(bool is_final) {
+  const std::shared_ptr<void> time_guard = start_timed_operation();
   if (struct stat status{}; file_.is_open() && fstat(file_.get(), &status) == 0 && status.st_nlink == 0) {
     file_ = {};
     next_listing_ns_ = 0;
@@ -438,6 +440,16 @@ BatchSet ConnectionStore::list_accepted_batches() const {
   BatchSet batches = (written_batches_ - unreadable_batches_) | taken_batches_;
   for (const ConnectionBlock& block : queued_blocks_) batches.add_range(block.header.batches);
   return batches;
+}
+
+std::shared_ptr<void> ConnectionStore::start_timed_operation() {
+  operation_start_ns_.set(options_.clock->get_monotonic_ns());
+  return {nullptr, [this](void* /*unused*/) { operation_start_ns_.set(0); }};
+}
+
+bool ConnectionStore::is_stalled() const {
+  const MonotonicNs start_ns = operation_start_ns_.get();
+  return start_ns != 0 && options_.clock->get_monotonic_ns() - start_ns >= kStallTimeoutNs;
 }
 
 std::optional<ConnectionFileName> ConnectionStore::find_file(LogPosition position) const {

@@ -37,6 +37,8 @@ struct ConnectionStatistics {
 
 class ConnectionStore {
  public:
+  static constexpr MonotonicNs kStallTimeoutNs = 5 * kSecondNs;
+
   struct RemovedFile {
     BatchRange batches;
     std::uint64_t record_count = 0;
@@ -84,6 +86,9 @@ class ConnectionStore {
   [[nodiscard]] BatchSet list_written_batches() const;
   // Those and the ones that wait for the disk.
   [[nodiscard]] BatchSet list_accepted_batches() const;
+  // Whether a step of the writer has taken kStallTimeoutNs, so that the accepted batches may never be
+  // written.
+  [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] std::optional<ConnectionFileName> find_file(LogPosition position) const;
   // Whether it records batches, and has written none after time_ms.
   [[nodiscard]] bool is_behind(WallTimeMs time_ms) const;
@@ -101,6 +106,8 @@ class ConnectionStore {
   [[nodiscard]] WallTimeMs get_unlogged_start(BatchIndex batch) const;
   // Takes the times of the next batch. Returns the size of a clock step before it, or kUnmeasured.
   ClockError advance_clocks(const log::BatchHeader& header);
+  // For is_stalled(). The operation lasts as long as the result.
+  [[nodiscard]] std::shared_ptr<void> start_timed_operation();
   void list_files();
   // Cuts an open file after its last whole block, and gives it its final name. Empty if it has no block.
   std::optional<ConnectionFileName> repair_file(ConnectionFileName name);
@@ -116,9 +123,10 @@ class ConnectionStore {
 
   const ConnectionStoreOptions options_;
   ConnectionStatistics statistics_{};
-  Relaxed<WallTimeMs> group_time_ms_;     // Of the last batch.
-  Relaxed<GroupTimeMs> group_clock_ms_;   // Likewise.
-  Relaxed<WallTimeMs> reported_time_ms_;  // Of the last add_batch().
+  Relaxed<WallTimeMs> group_time_ms_;        // Of the last batch.
+  Relaxed<GroupTimeMs> group_clock_ms_;      // Likewise.
+  Relaxed<WallTimeMs> reported_time_ms_;     // Of the last add_batch().
+  Relaxed<MonotonicNs> operation_start_ns_;  // 0 between the timed operations.
   std::atomic<std::uint64_t> requested_sync_count_{0};
   std::atomic<std::uint64_t> completed_sync_count_{0};
   std::atomic<bool> has_listed_files_ = false;

@@ -295,6 +295,7 @@ ExportState EventExporter::copy_cursors() const {
 }
 
 BatchSet EventExporter::list_expected_batches() const {
+  if (options_.connection_store->is_stalled()) return options_.connection_store->list_written_batches();
   const LogPosition last = last_position_.get();  // First, since the store gets a batch before this class.
   return options_.connection_store->list_accepted_batches() |
          BatchSet(BatchRange{last.epoch, last.batch + 1, kMaxBatchIndex});

@@ -1,5 +1,6 @@
 // The files of connection records, their look-up and their export.
 #include <gmock/gmock.h>
+#include <xxhash.h>
 
 #include <fstream>
 #include <random>
@@ -8,7 +9,9 @@
 #include "audit/connection_feed.h"
 #include "audit/connection_lookup.h"
 #include "base/errors.h"
+#include "base/files.h"
 #include "tests/audit/audit_fixture.h"
+#include "tests/audit/export_fixture.h"
 #include "tests/base/manual_clock.h"
 #include "tests/base/test_support.h"
 
@@ -195,6 +198,75 @@ TEST_F(ConnectionRecords, AStartCutsATornBlockAndAddsOnlyTheMissingBatches) {
   store.write_blocks();
   EXPECT_EQ(store.get_statistics().written_count, 2U * (30 - 14));
   EXPECT_EQ(summarize(look_up({"a"}, 2, 29)), std::pair(28UL, true));
+}
+
+TEST_F(ConnectionRecords, TheFileOfAStartClaimsNoTimeOfTheBatchesThatItRepeats) {
+  {
+    ConnectionStore crashed(make_options("a"));
+    record_batches(crashed, 1, 90);
+  }
+  ConnectionStore store(make_options("a"));
+  for (std::uint64_t batch = 1; batch <= 100; ++batch)
+    store.add_batch(make_header(batch),
+                    batch == 91 ? std::vector<nat::ConnectionEvent>() : make_events(batch));
+  store.write_blocks();
+  EXPECT_EQ(summarize(look_up({"a"}, 80, 99)), std::pair(19UL, true));
+  std::filesystem::remove(get_first_path("a"));
+  EXPECT_EQ(summarize(look_up({"a"}, 40, 50)), std::pair(0UL, false));
+  EXPECT_EQ(summarize(look_up({"a"}, 92, 95)), std::pair(4UL, true));
+}
+
+TEST_F(ConnectionRecords, SuchAFileOfReleaseZeroFiveProvesNothingBeforeItsFirstBlocksEnd) {
+  ConnectionBlock block;
+  block.add_batch({1, 91}, get_batch_time(1), {});
+  block.add_batch({1, 92}, get_batch_time(92), make_events(92));
+  std::vector<std::uint8_t> bytes;
+  block.encode(bytes);
+  block.header.packed_context = 0;
+  const Bytes checked_bytes = get_object_bytes(block.header).subspan(sizeof block.header.checksum);
+  block.header.checksum = XXH3_64bits(checked_bytes.data(), checked_bytes.size());
+  std::memcpy(bytes.data(), &block.header, sizeof block.header);
+  const std::filesystem::path directory = make_options("a").directory;
+  std::filesystem::create_directory(directory);
+  replace_file(directory / ConnectionFileName{get_batch_time(1), block.header.batches}.format(),
+               std::string(bytes.begin(), bytes.end()));
+  EXPECT_EQ(summarize(look_up({"a"}, 40, 50)), std::pair(0UL, false));
+  EXPECT_EQ(summarize(look_up({"a"}, 92, 92)).first, 1U);
+}
+
+TEST_F(ConnectionRecords, APrimaryWhoseDiskHangsLeavesItsUnwrittenBatchesToTheReplicas) {
+  std::function<void()> during_write = [] {};
+  ConnectionStoreOptions options = make_options("a");
+  options.read_disk_space = [&](const std::filesystem::path& path) {
+    during_write();
+    return std::filesystem::space(path);
+  };
+  ConnectionStore store(options);
+  record_batches(store, 1, 10);
+  const UdpSyslogCollector collector;
+  EventExporter exporter(collector.get_config(), {.connection_store = &store});
+  const Epoch branch_id{make_header(1).get_branch_id()};
+  exporter.append({branch_id, 10}, {});
+  const auto is_expected = [&](BatchIndex batch) {
+    exporter.set_primary(true);
+    std::vector<std::uint8_t> request = encode_export_state({});
+    request.insert(request.begin(), kExportChannelTag);
+    DirectoryChannel channel(std::bind_front(&EventExporter::serve_peer, &exporter));
+    channel.send(request);
+    return decode_export_state(channel.receive())
+        .cursors.at("connection records of the primary")
+        .settled.contains({branch_id, batch});
+  };
+  std::vector<bool> results;
+  during_write = [&] {
+    if (!results.empty()) return;
+    results.push_back(is_expected(11));
+    clock_.now_ns += ConnectionStore::kStallTimeoutNs;
+    results.insert(results.end(), {is_expected(10), is_expected(11), is_expected(12)});
+  };
+  record_batches(store, 11, 11);
+  EXPECT_THAT(results, testing::ElementsAre(true, true, false, false));
+  EXPECT_TRUE(is_expected(12));
 }
 
 TEST_F(ConnectionRecords, AnUnconfirmedBatchIsListedButProvesNothing) {
