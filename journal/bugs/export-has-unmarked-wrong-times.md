@@ -5,7 +5,7 @@
 - **Cause.** The error bound of a batch's time stopped at the trail.
 - **Fix.** Each event keeps the bound, from the log, the trail, the connection records and the export state. From 1 s on, syslog adds `time_error_ms`, and IPFIX `absoluteError` (element 320), in templates that are sent only when needed.
   Smaller bounds also arise on a busy host, and are far below a block's quarantine.
-- **Format.** The export state has the bound in a word that 0.5.0 writes as 0 and ignores.
+- **Format.** The export state has the bound in a word that 0.5.0 writes as 0 and ignores. The first version of the fix also read it from 0.4.0's files, where it is uninitialized; `Upgrade.version4` found that.
 - **Test.** `ExportClock.*`, with `ipfixDump` as the decoder.
 
 ## The rest of K26 cannot be fixed

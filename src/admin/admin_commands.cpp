@@ -228,7 +228,8 @@ nlohmann::json AdminCommands::run_recovery(const nlohmann::json& request) {
 nlohmann::json AdminCommands::wait_for_new_primary(Epoch old_epoch) {
   constexpr int kMaxWaitMs = 2000;
   group::MemberStatus status = node_.get_member_status();
-  for (int waited_ms = 0; status.epoch <= old_epoch && waited_ms < kMaxWaitMs; ++waited_ms) {
+  for (int waited_ms = 0; status.epoch <= old_epoch && waited_ms < kMaxWaitMs && !has_client_disconnected();
+       ++waited_ms) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
     status = node_.get_member_status();
   }

@@ -80,8 +80,10 @@ ExportBatches decode_export_batches(const nlohmann::json& value) {
 // A queue's allocations and releases are in no trail with `audit = false`.
 ExportSource::SharedBuffers<ExportBatches> split_version1_queue(const ExportBatches& queue) {
   ExportSource::SharedBuffers<ExportBatches> buffers{{queue.batches}, {queue.batches}};
-  for (const PositionedEvent& entry : queue.events)
+  for (PositionedEvent entry : queue.events) {
+    entry.event.clock_error = ClockError::kUnmeasured;  // Version 1 has uninitialized padding there.
     (nat::is_port_event(entry.event.kind) ? buffers.unrecorded : buffers.refusals).events.push_back(entry);
+  }
   return buffers;
 }
 

@@ -78,10 +78,13 @@ TEST_F(OperationsLinkStall, AReplicasLateDispatcherGivesNoReadingBelowThePrimary
   const NodeIndex replica = (primary + 1) % kGroupSize;
   const auto read_packet_count = [&](NodeIndex node, const char* command) {
     std::uint64_t count = 0;
-    const auto add_count = [&](const nlohmann::json& line) { count += line.value("/outbound/packets"_json_pointer, 0U); };
-    add_count(admin::send_admin_request(config_.nodes[node].admin_socket,
-                                        {{"command", command}, {"address", "100.64.0.1"}, {"should_forward", true}},
-                                        kHangTimeoutS * 1000, [&](std::string_view line) { add_count(admin::parse_admin_line(line)); }));
+    const auto add_count = [&](const nlohmann::json& line) {
+      count += line.value("/outbound/packets"_json_pointer, 0U);
+    };
+    add_count(admin::send_admin_request(
+        config_.nodes[node].admin_socket,
+        {{"command", command}, {"address", "100.64.0.1"}, {"should_forward", true}}, kHangTimeoutS * 1000,
+        [&](std::string_view line) { add_count(admin::parse_admin_line(line)); }));
     return count;
   };
   std::vector<std::future<std::uint64_t>> readings;
