@@ -40,3 +40,9 @@ In that setting a quarter of the status samples of an idle fleet were `degraded`
 | Several | One status sample names a primary, or the members stay after etcd is emptied | They read a balanced status |
 
 **Limit.** On a heavily contended host the stalls cover much of the time: 14 to 28% with one fleet on three CPUs, and 91% with two and the real-time process. The checks that deduct them then catch less, and those of violations, addresses and replies are unchanged.
+
+## A table's growth on a starved CPU
+
+`test_a_shard_grows_its_table_and_keeps_its_connections` once exceeded its `apply --wait 80` at a load average of 280 to 575, and otherwise takes 8 s. With the whole fleet on one CPU of a host at 170 to 240, it did not fail, but took 62 to 97 s.
+In a traced run the command took 44 s. Each restart cost 4 to 6 s, and before each the shard was protected and waited for 5 to 8 s. By the code, that wait is about five exchanges with etcd in turn: the report, the controller's end
+of the previous choice, its next choice, and the agent's read. No step was stuck, so the likely cause of the timeout is the same starvation. The timeout is unchanged.
