@@ -192,7 +192,7 @@ TEST(FleetCopy, WithAFlippedBitIsIgnored) {
        {.last_member_id = 3}});
   ASSERT_EQ(load_desired_state(path, "fleet.toml").file_version, 1234);
   flip_each_digit(path, [&] { EXPECT_EQ(load_desired_state(path, "fleet.toml").fleet, nullptr); });
-  const ShardCatalog catalog{.removal_times_ms = {{"north", 1234}}};
+  const ShardCatalog catalog{.removal_times_ms = {{"north", WallTimeMs{1234}}}};
   save_shard_catalog(path, catalog);
   ASSERT_EQ(load_shard_catalog(path), catalog);
   flip_each_digit(path, [&] { EXPECT_EQ(load_shard_catalog(path), ShardCatalog()); });
