@@ -12,13 +12,15 @@
 namespace ftnat::config {
 namespace {
 
-// What a start needs for a moment: the pieces of recovery::UnitReader, or the buffers of the index rebuild.
-constexpr std::size_t kLoadBufferBytes = std::size_t{192} << 20;
-
 std::uint32_t read_interface_mtu(const std::string& name) try {
   return port::read_interface(name).mtu;
 } catch (const std::runtime_error&) {
   return 0;
+}
+
+// There is one more of each: the operator's stream, and the link thread's reserve.
+std::size_t get_worker_buffer_bytes(const Config& config) {
+  return (config.datapath.worker_count + 1) * (get_stream_bytes(config) + kHeapReserveBytes);
 }
 
 }  // namespace
@@ -26,7 +28,7 @@ std::uint32_t read_interface_mtu(const std::string& name) try {
 std::size_t read_memory_bytes() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
 
 std::size_t estimate_memory_bytes(const Config& config) {
-  return check_memory({SIZE_MAX, get_log_bytes(config)}, config.layout,
+  return check_memory({SIZE_MAX, get_log_bytes(config) + get_worker_buffer_bytes(config)}, config.layout,
                       nat::measure_table_demand(nullptr, config.nat));
 }
 
@@ -43,9 +45,7 @@ NodeLimits read_node_limits(const Config& config, NodeIndex self) {
 }
 
 std::size_t check_memory(const Config& config, std::size_t memory_bytes) {
-  // There is one more of each: the operator's stream, and the link thread's reserve.
-  const std::size_t buffer_bytes =
-      kLoadBufferBytes + (config.datapath.worker_count + 1) * (get_stream_bytes(config) + kHeapReserveBytes);
+  const std::size_t buffer_bytes = kLoadBufferBytes + get_worker_buffer_bytes(config);
   return check_memory({memory_bytes, get_log_bytes(config) + buffer_bytes}, config.layout,
                       nat::measure_table_demand(nullptr, config.nat)) -
          buffer_bytes;

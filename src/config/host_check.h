@@ -6,6 +6,9 @@
 
 namespace ftnat::config {
 
+// What a start needs for a moment: the pieces of recovery::UnitReader, or the buffers of the index rebuild.
+constexpr std::size_t kLoadBufferBytes = std::size_t{192} << 20;
+
 // What limits the settings of a running node.
 struct NodeLimits {
   std::size_t memory_bytes = 0;
@@ -16,7 +19,7 @@ struct NodeLimits {
   std::uint32_t connection_capacity = 0;
 };
 
-// Of the tables and the log of one node.
+// Of the tables, the log and the workers' buffers of one node. Its start also needs kLoadBufferBytes.
 std::size_t estimate_memory_bytes(const Config& config);
 
 // Of this machine.

@@ -74,7 +74,7 @@ std::size_t SlotAllocator::estimate_member_bytes(const std::string& shard) const
 bool SlotAllocator::has_memory_for(const std::string& machine, const std::string& shard) const {
   const auto memory = memory_bytes_.find(machine);
   if (memory == memory_bytes_.end()) return true;
-  std::size_t required_bytes = estimate_member_bytes(shard);
+  std::size_t required_bytes = config::kLoadBufferBytes + estimate_member_bytes(shard);
   for (const auto& [slot, other] : used_slots_.at(machine)) required_bytes += estimate_member_bytes(other);
   return required_bytes <= memory->second;
 }

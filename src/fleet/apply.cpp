@@ -104,11 +104,12 @@ void check_machine_memory(const DesiredState& current, const FleetState& state, 
     }
   }
   for (const auto& [machine, memory_bytes] : state.memory_bytes) {
-    if (next_bytes[machine] <= std::max(memory_bytes, current_bytes[machine])) continue;
+    const std::size_t required_bytes = next_bytes[machine] + config::kLoadBufferBytes;
+    if (required_bytes <= memory_bytes || next_bytes[machine] <= current_bytes[machine]) continue;
     throw InputError(fmt::format(
         "{}: the members on {} would need {} MiB, and that machine has {} MiB; reduce nat.max_connections, "
         "nat.external_prefixes or replication.log_buffer_mb",
-        next.path.string(), machine, next_bytes[machine] >> 20, memory_bytes >> 20));
+        next.path.string(), machine, required_bytes >> 20, memory_bytes >> 20));
   }
 }
 

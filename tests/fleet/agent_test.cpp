@@ -1,6 +1,9 @@
 // The agents' deadlines of docs/internals/fleet-control.md, with the default settings, in simulated time.
 #include <gmock/gmock.h>
 
+#include "base/errors.h"
+#include "config/host_check.h"
+#include "fleet/apply.h"
 #include "fleet/fleet_file.h"
 #include "tests/fleet/simulated_fleet.h"
 
@@ -109,6 +112,22 @@ TEST_F(FleetAgentTest, ARestartedNodeGetsTheFleetsFormatLevelForARecoveryWithout
   fleet_.run_for(3 * kSecondNs);
   EXPECT_THAT(fleet_.last_node_options, testing::IsSupersetOf({"--format-level", "0"}));
   EXPECT_THAT(fleet_.last_node_options, testing::Not(testing::Contains("--bootstrap")));
+}
+
+TEST_F(FleetAgentTest, ApplyRefusesATableThatLeavesNoMemoryForItsStart) {
+  const Fleet& current = fleet_.get_local_fleet();
+  const Fleet next = parse_fleet(current.text + "\nnat.max_connections = 30000000\n", current.path);
+  const std::size_t member_bytes = config::estimate_memory_bytes(next.shards.at("s0").config);
+  FleetStore& store = fleet_.get_store();
+  store.renew_lease();
+  const auto report_memory = [&](std::size_t memory_bytes) {
+    for (const auto& [name, machine] : current.machines)
+      store.write_report(name, {.memory_bytes = memory_bytes});
+  };
+  report_memory(member_bytes);
+  EXPECT_THROW(apply_file(store, next, /*may_restart=*/false, 0), InputError);
+  report_memory(member_bytes + config::kLoadBufferBytes);
+  EXPECT_NO_THROW(apply_file(store, next, /*may_restart=*/false, 0));
 }
 
 TEST_F(FleetAgentTest, TheStatusIgnoresAnAgentThatHasBeenSilentForTwoSeconds) {

@@ -362,6 +362,8 @@ TEST(FleetPlanner, PlacesNoMemberBeyondAMachinesMemory) {
   FleetModel model(make_fleet(7, 7, 4, 3));
   const std::size_t member_bytes = config::estimate_memory_bytes(model.fleet.shards.at("s0").config);
   for (const auto& [name, machine] : model.fleet.machines) model.state.memory_bytes[name] = member_bytes;
+  EXPECT_FALSE(model.run_controller()) << "no member could start";
+  for (auto& [name, memory_bytes] : model.state.memory_bytes) memory_bytes += config::kLoadBufferBytes;
   model.run_until_stable();
   EXPECT_EQ(model.state.placement.shards.size(), 2);
   model.kill_machine("m0000");

@@ -309,7 +309,8 @@ class FleetMemoryTest : public FleetStoreTest {
     return fleet;
   }
 
-  // Machine m2 has memory for member_count members with the default settings. Returns the refusal, or "".
+  // Machine m2 has memory for member_count members with the default settings, and for one start. Returns the
+  // refusal, or "".
   std::string apply_setting(double member_count, const std::string& north_setting) {
     const Fleet current = create_fleet("");
     const ShardPlacement north{.members = {{{1, "m1"}, {2, "m2"}, {3, "m3"}}}};
@@ -319,11 +320,13 @@ class FleetMemoryTest : public FleetStoreTest {
     EXPECT_TRUE(store.restore_desired_state(
         {std::make_shared<Fleet>(current), 1, {6, {{"north", north}, {"south", south}}}}));
     store.renew_lease();
-    const auto member_bytes = static_cast<double>(config::check_memory(current.shards.at("north").config));
-    store.write_report(
-        "m2",
-        {.members = {
-             {"north", {.id = 2, .memory_bytes = static_cast<std::uint64_t>(member_count * member_bytes)}}}});
+    const auto member_bytes =
+        static_cast<double>(config::estimate_memory_bytes(current.shards.at("north").config));
+    const std::uint64_t memory_bytes =
+        member_count == 0
+            ? 0
+            : static_cast<std::uint64_t>(member_count * member_bytes) + config::kLoadBufferBytes;
+    store.write_report("m2", {.members = {{"north", {.id = 2, .memory_bytes = memory_bytes}}}});
     try {
       apply_file(store, create_fleet(north_setting), /*may_restart=*/true, /*wait_s=*/0);
     } catch (const InputError& error) {
