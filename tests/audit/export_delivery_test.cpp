@@ -1,5 +1,9 @@
 // What an EventExporter keeps through stops, upgrades, full disks and retention.
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <fstream>
+#include <future>
 
 #include "base/files.h"
 #include "tests/audit/export_fixture.h"
@@ -444,6 +448,22 @@ TEST_F(ExportFromTrail, WithoutATrailStopsOnAFullDiskKeepTheDueEvents) {
   };
   ASSERT_EXIT(run_on_full_disk(), testing::ExitedWithCode(0), "");
   EXPECT_TRUE(wait_until_sent(restart_node().exporter, count_logged_events()));
+}
+
+TEST(ExportBacklog, ExpectedFailureAHangingReadDelaysTheEventsInMemory) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "hanging.audit";
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  ExportSource source;
+  source.set_trail_files(std::array{AuditFile{.path = path, .spans = {{.last = {1, 1}}}}});
+  source.append_batch({1, 2}, make_allocations(1));
+  ExportCursor cursor;
+  cursor.merge_progress({.first = {}});
+  auto count = std::async(std::launch::async, [&] { return count_due_events(source, cursor); });
+  EXPECT_EQ(count.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout)
+      << "the bug is fixed; invert this check";
+  const FileDescriptor writer = open_file(path, O_RDWR);  // Ends the wait in open().
+  EXPECT_EQ(count.get(), 1U);
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ void expect_prompt_destruction(
 
 TEST(BlockedDns, DoesNotDelayTheExportersStop) {
   expect_prompt_destruction([](const std::string& address) {
-    const auto exporter =
+    auto exporter =
         std::make_shared<audit::EventExporter>(config::TelemetryConfig{.syslog_collectors = {address}});
     exporter->set_primary(true);
     exporter->append({1, 1}, std::array{nat::NatEvent{.kind = nat::NatEventKind::kPortsAllocated}});

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <future>
 
 #include "tests/operations/running_group.h"
 
