@@ -8,7 +8,7 @@ constexpr std::size_t kMaxCommitSampleCount = 16;
 // Several times the duration of a scan of the largest table.
 constexpr MonotonicNs kDemotionTimeoutNs = 5 * kSecondNs;
 constexpr std::size_t kMaxWindowCount = 64;
-// A peer that answers but stays degraded has sent every older segment, by a barrier or at its lease's end.
+// Of a node that stays late, the segments from the start of that have a window of their own.
 constexpr MonotonicNs kMaxReportDelayNs = 10 * kSecondNs;
 
 GroupTimeMs convert_to_group_time(MonotonicNs clock_ns) {
@@ -19,8 +19,14 @@ GroupTimeMs convert_to_group_time(MonotonicNs clock_ns) {
 
 void LostReportDetector::advance(Epoch serving_epoch, bool has_primary) {
   observe_group_clock(serving_epoch != 0);
-  for (const NodeIndex peer : context_.peers) watch_peer(peer);
-  if (extend_reported_window(has_primary) && serving_epoch != 0) {
+  const MonotonicNs elapsed_ns = context_.running_ns - std::exchange(last_step_ns_, context_.running_ns);
+  for (NodeIndex node = 0; node < kGroupSize; ++node) {
+    const Observation observation = observe_node(node);
+    watch_peer(watched_peers_[node], observation, elapsed_ns);
+    // Without a primary nobody takes a report, and the group clock is unknown.
+    track_reports(report_progress_[node], observation, has_primary && group_clock_ns_ != 0 ? elapsed_ns : 0);
+  }
+  if (extend_reported_window() && serving_epoch != 0) {
     const GroupTimeMs latest_ms = pinned_ends_ms_->second;
     pinned_ends_ms_ = {latest_ms, latest_ms};
     if (latest_ms <= reported_window_.last_ms) pinned_ends_ms_.reset();
@@ -55,50 +61,92 @@ void LostReportDetector::observe_group_clock(bool is_serving) {
   clock_change_ns_ = context_.now_ns;
 }
 
-// Whether it has reported every segment that refutes a RST up to its first sample.
-bool LostReportDetector::has_reported(const WatchedPeer& watched) const {
-  return watched.nonce != 0 && !watched.samples.empty() &&
-         watched.late_ns <= context_.running_ns - context_.options.limits.read_lease_ns * 3 / 2;
+LostReportDetector::Observation LostReportDetector::observe_node(NodeIndex node) const {
+  if (node == context_.self) return {/*nonce=*/1, false, true, context_.health, context_.has_fault()};
+  const Announcement& state = membership_.get_heartbeat(node).state;
+  return {state.incarnations[node].nonce, state.admission_state == AdmissionState::kStopped,
+          membership_.is_live_member(node) && is_admitted(state.admission_state), state.health,
+          state.has_fault};
 }
 
-bool LostReportDetector::extend_reported_window(bool has_primary) {
+void LostReportDetector::track_reports(ReportProgress& progress, const Observation& node,
+                                       MonotonicNs elapsed_ns) {
   const MonotonicNs lease_ns = context_.options.limits.read_lease_ns;
-  if (!has_primary || group_clock_ns_ == 0) return false;
-  MonotonicNs sample_clock_ns = group_clock_ns_;
-  for (const NodeIndex peer : context_.peers) {
-    if (!has_reported(watched_peers_[peer])) return false;
-    sample_clock_ns = std::min(sample_clock_ns, watched_peers_[peer].samples.front().group_clock_ns);
-  }
-  for (const NodeIndex peer : context_.peers) {
-    // The leases of its predecessor and of this process's have ended. One more allows for the clock's error.
-    if (std::exchange(reported_nonces_[peer], watched_peers_[peer].nonce) != watched_peers_[peer].nonce)
+  if (node.nonce != progress.nonce) progress = {node.nonce};
+  // A cold replica is always withdrawn, and reports without a lease.
+  const bool can_report = node.is_answering && node.health != Health::kDegraded &&
+                          (node.health != Health::kWithdrawn || !node.has_fault);
+  if (!can_report || elapsed_ns == 0) return;
+  progress.duration_ns += elapsed_ns;
+  auto& samples = progress.samples;
+  if (samples.empty() || progress.duration_ns - samples.back().first >= kCommitSampleIntervalNs)
+    samples.emplace_back(progress.duration_ns, group_clock_ns_);
+  for (; samples.front().first <= progress.duration_ns - lease_ns * 3 / 2 && samples.size() > 1;
+       samples.pop_front()) {
+    // The leases of its predecessor have ended. One more allows for the clock's error.
+    if (progress.reported_clock_ns == 0)
       reported_window_.first_ms = convert_to_group_time(group_clock_ns_ + lease_ns);
+    progress.reported_clock_ns = samples.front().second;
   }
+}
+
+bool LostReportDetector::extend_reported_window() {
+  MonotonicNs clock_ns = group_clock_ns_;
+  for (const ReportProgress& progress : report_progress_)
+    clock_ns = std::min(clock_ns, progress.reported_clock_ns);
   // As the start of a failure's window.
-  reported_window_.last_ms = convert_to_group_time(sample_clock_ns - 2 * lease_ns);
+  reported_window_.last_ms = convert_to_group_time(clock_ns - 2 * context_.options.limits.read_lease_ns);
+  if (clock_ns == 0) return false;
   if (pinned_ends_ms_ && pinned_ends_ms_->second < reported_window_.first_ms) pinned_ends_ms_.reset();
   return pinned_ends_ms_ && pinned_ends_ms_->first <= reported_window_.last_ms;
 }
 
 // A peer that returns from a short pause reports its segments itself, and so does one that stops cleanly.
-void LostReportDetector::watch_peer(NodeIndex peer) {
-  WatchedPeer& watched = watched_peers_[peer];
-  const Announcement& state = membership_.get_heartbeat(peer).state;
+void LostReportDetector::watch_peer(WatchedPeer& watched, const Observation& node, MonotonicNs elapsed_ns) {
   const MonotonicNs now_ns = context_.running_ns;
   if (watched.nonce != 0) {
-    const bool is_same_run = state.incarnations[peer].nonce == watched.nonce;
-    if (is_same_run && state.admission_state == AdmissionState::kStopped) {
+    const bool is_same_run = node.nonce == watched.nonce;
+    if (is_same_run && node.is_stopped) {
       watched = {};
-    } else if (!is_same_run || now_ns - watched.answer_ns >= context_.options.limits.read_lease_ns / 2) {
-      record_failure(std::exchange(watched, {}));
+    } else if (!is_same_run || (!node.is_answering &&
+                                now_ns - watched.answer_ns >= context_.options.limits.read_lease_ns / 2)) {
+      record_failure(std::exchange(watched, {}), /*has_window=*/true);
     }
   }
-  const bool is_answering = membership_.is_live_member(peer) && is_admitted(state.admission_state);
-  if (!is_answering || state.health == Health::kDegraded || watched.nonce == 0) watched.late_ns = now_ns;
-  if (!is_answering) return;
-  watched.nonce = state.incarnations[peer].nonce;
+  if (!node.is_answering || watched.nonce == 0) watched.late_ns = now_ns;
+  if (!node.is_answering) return;
+  watched.nonce = node.nonce;
   watched.answer_ns = now_ns;
+  watch_lateness(watched, node, elapsed_ns);
   add_sample(watched);
+}
+
+void LostReportDetector::watch_lateness(WatchedPeer& watched, const Observation& node,
+                                        MonotonicNs elapsed_ns) {
+  const MonotonicNs now_ns = context_.running_ns;
+  const MonotonicNs lease_ns = context_.options.limits.read_lease_ns;
+  // A node that withdraws without a delay stops, or becomes a cold replica.
+  watched.was_late =
+      node.health == Health::kDegraded || (node.health == Health::kWithdrawn && watched.was_late);
+  const bool may_have_segments = node.health == Health::kDegraded || node.has_fault;
+  if (watched.was_late && may_have_segments) watched.late_ns = now_ns;
+  if (node.health > Health::kDegraded) watched.on_time_ns = now_ns;
+  if (!watched.was_late) {
+    if (now_ns - watched.late_ns >= lease_ns * 3 / 2) watched.failure_ns = watched.late_duration_ns = 0;
+    return;
+  }
+  watched.late_duration_ns += elapsed_ns;
+  if (watched.late_duration_ns < lease_ns || !watched.on_time_ns) return;
+  // It gets traffic again after a moment on time, or for lack of a better node.
+  const bool has_better_node = std::any_of(
+      watched_peers_.begin(), watched_peers_.end(),
+      [&](const WatchedPeer& other) { return other.on_time_ns && *other.on_time_ns > watched.failure_ns; });
+  if (*watched.on_time_ns <= watched.failure_ns &&
+      (has_better_node || now_ns - *watched.on_time_ns > kMaxReportDelayNs))
+    return;
+  record_failure(watched, /*has_window=*/watched.failure_ns == 0);
+  watched.failure_ns = now_ns;
+  watched.late_duration_ns = 0;
 }
 
 void LostReportDetector::add_sample(WatchedPeer& watched) const {
@@ -112,7 +160,7 @@ void LostReportDetector::add_sample(WatchedPeer& watched) const {
     samples.push_back({context_.running_ns, context_.committed_batch, group_clock_ns_});
 }
 
-void LostReportDetector::record_failure(const WatchedPeer& watched) {
+void LostReportDetector::record_failure(const WatchedPeer& watched, bool has_window) {
   if (watched.samples.empty()) return;
   const BatchIndex first_batch =
       std::min(watched.samples.front().committed_batch, failure_ ? failure_->first_batch : kMaxBatchIndex);
@@ -120,15 +168,17 @@ void LostReportDetector::record_failure(const WatchedPeer& watched) {
   const MonotonicNs lease_end_ns = context_.running_ns + lease_ns;
   std::vector<FailureWindow> windows;
   if (failure_) windows = std::move(failure_->windows);
-  if (windows.size() == kMaxWindowCount) windows.erase(windows.begin());
+  if (has_window && windows.size() == kMaxWindowCount) windows.erase(windows.begin());
   // The group clock is up to 9/8 of a lease ahead of the committed batch, and a RST's time is rounded down.
   const MonotonicNs first_ns =
       std::max(watched.samples.front().group_clock_ns, group_clock_ns_ - kMaxReportDelayNs) - 2 * lease_ns;
   // It runs no faster than this node's clock. Half a lease allows for the delay of a heartbeat.
   const MonotonicNs last_ns = group_clock_ns_ + (context_.now_ns - clock_change_ns_) + lease_ns * 3 / 2;
-  windows.push_back({convert_to_group_time(first_ns),
-                     group_clock_ns_ == 0 ? GroupTimeMs{UINT64_MAX} : convert_to_group_time(last_ns)});
-  if (group_clock_ns_ != 0) {
+  if (has_window) {
+    windows.push_back({convert_to_group_time(first_ns),
+                       group_clock_ns_ == 0 ? GroupTimeMs{UINT64_MAX} : convert_to_group_time(last_ns)});
+  }
+  if (has_window && group_clock_ns_ != 0) {
     const GroupTimeMs last_ms = windows.back().last_ms;
     pinned_ends_ms_ = {pinned_ends_ms_ ? pinned_ends_ms_->first : last_ms, last_ms};
   }

@@ -57,9 +57,7 @@ bool ResetDemoter::visit_slot(const Scan& scan, nat::Executor& executor, GroupTi
       return window.is_reported == is_reported && window.contains(reset_ms);
     });
   };
-  const bool is_reported = is_in_window(/*is_reported=*/true);
-  if (is_reported && !row.is_pinned) return true;
-  const bool pins_row = policy.get_data().format_level >= 1 && !is_reported &&
+  const bool pins_row = policy.get_data().format_level >= 1 && !is_in_window(/*is_reported=*/true) &&
                         (row.is_pinned || is_in_window(/*is_reported=*/false));
   return (row.has_unconfirmed_reset && row.is_pinned == pins_row) ||
          demote_reset(executor, scan.next_slot, row, pins_row, reset_ms);

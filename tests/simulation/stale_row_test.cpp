@@ -362,6 +362,50 @@ TEST_F(StaleRowTest, ANodeThatKeepsPausingLeavesNoOldPins) {
   EXPECT_FALSE(is_row_pinned(2));
 }
 
+TEST_F(StaleRowTest, AChallengeAckThatExpiresAtAStalledWorkerEndsNothing) {
+  transitory_timeout_ms_ = 3000;
+  establish_connection();
+  for (const char* name : {"worker-0", "worker-1"}) get_process(1).stall_tasks(name, 2 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_FALSE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, AChallengeAckThatAStalledWorkerHasEmittedStaysPinnedUntilItsReport) {
+  transitory_timeout_ms_ = 3000;
+  establish_connection();
+  world_.scheduler.run_for(4 * kSecondNs);
+  get_process(1).stall_tasks("replay", 8 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  for (const char* name : {"worker-0", "worker-1"}) get_process(1).stall_tasks(name, 8 * kSecondNs);
+  world_.scheduler.run_for(7 * kSecondNs);
+  EXPECT_TRUE(is_row_pinned(0));
+  world_.scheduler.run_for(3 * kSecondNs);
+  EXPECT_FALSE(has_unconfirmed_reset(0));
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, AResetLongAfterTheStartOfAStallStands) {
+  establish_connection();
+  for (const char* name : {"worker-0", "worker-1"}) get_process(1).stall_tasks(name, 6 * kSecondNs);
+  world_.scheduler.run_for(3 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  EXPECT_FALSE(is_established_after_idling());
+}
+
+TEST_F(StaleRowTest, ANodeThatKeepsStallingCausesDemotionsButNoFurtherPins) {
+  transitory_timeout_ms_ = 3000;
+  establish_connection();
+  for (int count = 0; count < 8; ++count) {
+    for (const char* name : {"worker-0", "worker-1"}) get_process(1).stall_tasks(name, 800 * kMillisecondNs);
+    if (count == 5) send_segment(Side::kOutside, kTcpRst, 2001, 0);
+    world_.scheduler.run_for(kSecondNs);
+  }
+  EXPECT_TRUE(has_unconfirmed_reset(0));
+  EXPECT_FALSE(is_row_pinned(0));
+}
+
 TEST_F(StaleRowTest, RepeatedFailuresEndNoEarlierPin) {
   constexpr std::size_t kFlowCount = 264;
   start_idle_group(/*established_timeout_ms=*/1'000'000);
