@@ -107,6 +107,25 @@ TEST_P(InboundQuota, FloodLeavesHalfOfTheFreeEntriesAndAdmitsToOtherSubscribers)
   }
 }
 
+TEST_P(InboundQuota, AFloodOfManySubscribersLeavesRoomForTheOthers) {
+  constexpr std::uint32_t kFloodedCount = 12;
+  constexpr std::uint32_t kOtherCount = 10;
+  takeover = Takeover::kNone;
+  layout.max_connections = 2000;
+  settings.max_connections_per_subscriber = 500;
+  settings.filtering = nat::Filtering::kEndpointIndependent;
+  std::vector<Endpoint> externals;
+  for (std::uint32_t index = 0; index < kFloodedCount + kOtherCount; ++index)
+    externals.push_back(deliver(make_udp({{kSubscriberA.address.value + index}, 3074}, kServer)).source);
+  for (std::uint32_t index = 0; index < kFloodedCount; ++index) {
+    for (std::uint16_t port = 1; send(make_udp({kOtherServer.address, port}, externals[index])) == "pass";)
+      ++port;
+  }
+  for (std::uint32_t index = kFloodedCount; index < externals.size(); ++index)
+    EXPECT_EQ(send(make_udp(kOtherServer, externals[index])), "pass");
+  EXPECT_LE(get_state().get_unverified_count(), layout.max_connections / 2);
+}
+
 TEST_P(InboundQuota, FloodFromFixedSourcesGivesWayToLaterConnections) {
   layout.max_connections = 10;
   settings.timeouts.udp_ms = settings.timeouts.tcp_transitory_ms = 1000;

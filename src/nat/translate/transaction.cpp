@@ -408,9 +408,10 @@ bool Transaction::plan_inside_endpoint() {
 
 // Unverified connections never outnumber the free entries, so a flood takes at most half of those that the
 // other connections leave. The subscriber's own count twice, so its flood stops before the limit of the
-// others. A packet that would prolong such a row is judged as if the row were new, or a flood from fixed
-// sources would keep the share of an emptier table. Like the room in the table, replay takes the result from
-// the record's existence.
+// others. A flood of many subscribers stops at three sevenths, since the rest is for each one's first few. A
+// packet that would prolong such a row is judged as if the row were new, or a flood from fixed sources would
+// keep the share of an emptier table. Like the room in the table, replay takes the result from the record's
+// existence.
 bool Transaction::is_within_inbound_limit() const {
   if (record_.input.key.side == Side::kInside || mode_ == CreationMode::kReplay) return true;
   const bool has_row = changes_.slot != kNoSlot;
@@ -420,8 +421,13 @@ bool Transaction::is_within_inbound_limit() const {
   const std::uint64_t own_weight = changes_.old_connection.has_flag(Connection::kUnverified) ? 3
                                    : has_row                                                 ? 1
                                                                                              : 0;
-  return used_count + state_.get_unverified_count() + usage_.count_unverified() <
-         policy_.get_max_connections() + own_weight;
+  constexpr std::uint64_t kPreferredCount = 8;
+  const std::uint64_t max_count = policy_.get_max_connections();
+  const std::uint64_t own_count = usage_.count_unverified();
+  const std::uint64_t kept_count =
+      own_count < kPreferredCount ? own_count
+                                  : std::max(own_count, (max_count - std::min(max_count, used_count)) / 4);
+  return used_count + state_.get_unverified_count() + kept_count < max_count + own_weight;
 }
 
 packet::DropReason Transaction::plan_insertion() {
