@@ -440,6 +440,7 @@ TEST_F(ReplacedMachineLimitTest, ExpectedFailureItPassesForIntactAfterARebootOfA
 TEST_P(ReplacedMachineTest, ItStaysStaleWhenThePeerThatKnewRestarts) {
   test_rule("forget_rollback_report");
   return_old_machine();
+  world_.reboot_machine(0);  // Its run record may know the successor's position too.
   start_nodes({1});
   cut_power({2});
   ASSERT_EQ(world_.machines[2].disk.erase(node::kPeerDisksName), 1U);  // As if its disk had refused the file.
