@@ -11,6 +11,7 @@
 #include "node/peer_disk_recorder.h"
 #include "primary/operator_task.h"
 #include "primary/writer_cuts.h"
+#include "recovery/state_copy.h"
 #include "storage/disk_writer.h"
 #include "storage/log_checkpoint_writer.h"
 #include "transfer/bulk_server.h"
@@ -68,6 +69,8 @@ struct NodeEnvironment {
   // Whether the peer is known to be no primary, and to become none before this node has joined.
   std::function<bool(NodeIndex)> should_skip_probe = [](NodeIndex) { return false; };
   std::function<bool()> has_admitted_peer = [] { return false; };
+  // Whether the node could start again with a table of that many connections.
+  std::function<bool(std::uint32_t)> has_memory_for_capacity = [](std::uint32_t) { return false; };
   // Whether a node that has crashed leaves its rows on the disk, since it is about to fetch its peers'. If
   // they stop first, a recovery makes it start again.
   std::function<bool()> should_skip_rows = [] { return false; };
@@ -188,6 +191,7 @@ class NodeComponents {
   void check_capacity(std::uint32_t required_capacity) const;
   // These two throw as check_group_requirements() does.
   void check_saved_requirements();
+  bool may_discard_state(const recovery::TableTooSmallError& error);
   bool can_fetch_state();
   [[nodiscard]] DirectoryOwner describe_owner() const;
   // The StateSummary::flags of the directory at the start.

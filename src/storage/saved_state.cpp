@@ -1,20 +1,20 @@
 #include "storage/saved_state.h"
 
 #include "base/logging.h"
-#include "recovery/state_copy.h"
 
 namespace ftnat::storage {
 
 recovery::StatePosition load_saved_state(
     recovery::DiskStore& store, nat::NatState& rows, log::BatchLog& log, replica::EventRecorder& recorder,
-    const recovery::ReplayOptions& options, const std::function<bool()>& can_fetch_state,
+    const recovery::ReplayOptions& options,
+    const std::function<bool(const recovery::TableTooSmallError&)>& may_discard_state,
     std::uint16_t format_version, const std::function<bool(const recovery::OtherLayoutError&)>& is_outvoted,
     recovery::LoadScope scope) {
   // Only for the audit records of their logs, so their connections need not fit.
   store.visit_retained_states([&](recovery::DiskStore& retained) {
     try {
       load_saved_state(
-          retained, rows, log, recorder, options, [] { return true; }, format_version);
+          retained, rows, log, recorder, options, [](const auto& /*error*/) { return true; }, format_version);
     } catch (const std::runtime_error& error) {
       log_warning("ignoring a retained state: {}", error.what());
     }
@@ -48,8 +48,8 @@ recovery::StatePosition load_saved_state(
       recorder.resume_after(header);
     };
     loaded = store.load(rows, options, visit_batch, format_version, scope, visit_checkpoint);
-  } catch (const recovery::TableTooSmallError&) {
-    if (!can_fetch_state()) throw;
+  } catch (const recovery::TableTooSmallError& error) {
+    if (!may_discard_state(error)) throw;
     loaded = {};  // GCC 12 drops the initialization as a dead store, although the call above can throw.
   } catch (const recovery::OtherLayoutError& error) {
     if (!is_outvoted || !is_outvoted(error)) throw;

@@ -77,7 +77,8 @@ WallTimeMs migrate_node_state(recovery::FileSystem& files, const nat::NatLayout&
     replica::EventRecorder recorder(rows, audit_trail,
                                     version < recovery::version4::kVersion ? nullptr : exporter);
     const recovery::StatePosition end = load_saved_state(
-        store, rows, log, recorder, {.thread_count = thread_count}, [] { return false; }, version);
+        store, rows, log, recorder, {.thread_count = thread_count},
+        [](const auto& /*error*/) { return false; }, version);
     wall_time_ms = recorder.get_last_wall_time_ms();
     const Epoch branch_id = recorder.get_cursor().skip_to(end.position, /*is_from_disk=*/true).epoch;
     branch_start_ms = log::get_branch_start_ms(branch_id.get_value());

@@ -23,7 +23,9 @@ struct StartedNode {
                                     storage::migrate_node_state(disk, layout, 1, nullptr));
     log::BatchLog log(std::size_t{1} << 16);
     store.emplace(disk);
-    batch = storage::load_saved_state(*store, state, log, recorder, {}, [] { return false; }).position.batch;
+    batch = storage::load_saved_state(*store, state, log, recorder, {}, [](const auto& /*error*/) {
+              return false;
+            }).position.batch;
     clean_stop = store->take_clean_stop();
   }
   [[nodiscard]] auto get_summary() const { return std::tuple(batch, state.compute_digest(), clean_stop); }

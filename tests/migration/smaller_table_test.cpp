@@ -30,7 +30,9 @@ class SmallerTable : public testing::Test {
     replica::EventRecorder recorder(rows, &sink, nullptr);
     log::BatchLog log(std::size_t{1} << 16);
     recovery::DiskStore store(*files_);
-    position_ = storage::load_saved_state(store, rows, log, recorder, {}, [] { return true; }).position;
+    position_ = storage::load_saved_state(store, rows, log, recorder, {}, [](const auto& /*error*/) {
+                  return true;
+                }).position;
     return sink.event_count - sink.discarded_event_count;
   }
 

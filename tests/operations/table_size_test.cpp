@@ -84,6 +84,21 @@ TEST_F(OperationsTableSize, AReloadChangesTheLimitWithinTheCapacityAndEndsNoConn
   EXPECT_EQ(send_datagrams(make_requests(3000, 100), Side::kInside).size(), 100U);
 }
 
+TEST_F(OperationsTableSize, TwoCrashedReplicasKeepStatesThatExceedALoweredLimit) {
+  start_group();
+  const Datagram reply = fill_table();
+  set_max_connections(990);  // The used slots fit such a table, and the 1001 connections do not.
+  ASSERT_EQ(run_command({"reload"}).exit_code, 0);
+  const NodeIndex primary = wait_until_protected();
+  const std::array<NodeIndex, 2> replicas{(primary + 1) % kGroupSize, (primary + 2) % kGroupSize};
+  for (const NodeIndex index : replicas) nodes_[index]->send_signal(SIGKILL);
+  for (const NodeIndex index : replicas) nodes_[index]->wait_for_exit(60'000);
+  for (const NodeIndex index : replicas) start_node(index);
+  wait_until_protected();
+  EXPECT_EQ(run_json_command({"status"})["table_capacity"], 990);
+  EXPECT_EQ(send_datagrams({reply}, Side::kOutside).size(), 1U);
+}
+
 TEST_F(OperationsTableSize, ALimitThatWaitsInTheFileKeepsNoCrashedNodeOut) {
   start_group();
   const Datagram reply = fill_table();

@@ -83,7 +83,8 @@ class LogCheckpointTest : public testing::Test {
     log::BatchLog log(sizeof(log::BatchHeader));
     recovery::DiskStore store(*files_);
     const recovery::StatePosition end = storage::load_saved_state(
-        store, rows, log, recorder, {}, [] { return false; }, recovery::kSnapshotFormatVersion, {}, scope);
+        store, rows, log, recorder, {}, [](const auto& /*error*/) { return false; },
+        recovery::kSnapshotFormatVersion, {}, scope);
     if (end.position == history_.nat.get_log().get_position()) {
       EXPECT_EQ(sink.skipped_position, (LogPosition{Epoch{kCheckpointBranchId}, get_last_batch()}));
       EXPECT_FALSE(store.is_damaged());
