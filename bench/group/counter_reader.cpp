@@ -3,6 +3,7 @@
 #include <future>
 
 #include "admin/admin_client.h"
+#include "base/clock.h"
 #include "bench/traffic/ipv6_plan.h"
 
 namespace ftnat::bench {
@@ -28,16 +29,23 @@ TrafficTotals read_counters(const config::NodeConfig& node) {
   return totals;
 }
 
+}  // namespace
+
 CounterComparison compare_node_counters(const config::NodeConfig& node, const TrafficTotals& emitted,
                                         const CounterAllowance& allowance) {
+  const MonotonicNs deadline_ns = get_monotonic_ns() + convert_ms_to_ns(kReplyTimeoutMs);
   for (int attempt = 0;; ++attempt) {
     std::this_thread::sleep_for(kFirstDelay * (1 << attempt));
-    const CounterComparison comparison(read_counters(node), emitted);
-    if (comparison.is_within(allowance) || attempt + 1 == kAttemptCount) return comparison;
+    const bool is_last_attempt = attempt + 1 == kAttemptCount;
+    try {
+      const CounterComparison comparison(read_counters(node), emitted);
+      if (comparison.is_within(allowance) || is_last_attempt) return comparison;
+    } catch (const std::runtime_error&) {
+      // A node refuses the request while it has no read lease, as after a stall of the host.
+      if (is_last_attempt || get_monotonic_ns() >= deadline_ns) throw;
+    }
   }
 }
-
-}  // namespace
 
 std::map<std::string, CounterComparison> compare_group_counters(LocalGroup& group,
                                                                 const TrafficTotals& emitted,
