@@ -17,6 +17,10 @@ run_step() {
   flock "$log_directory" cat "$log_path"
 }
 
+# Usage: skip_step NAME REASON
+# Lists the step among the results, without failing the run.
+skip_step() { echo "=== $1 SKIPPED: $2" | tee --append "$log_directory/results"; }
+
 # Usage: check_steps NAME...
 # Fails if any step failed, or if one of the named steps has no result.
 check_steps() {

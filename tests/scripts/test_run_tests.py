@@ -28,3 +28,10 @@ def test_a_background_step_must_run_and_pass(tmp_path, second_step, expected_exi
     script = f"""source scripts/common.sh; source .ci/steps.sh; create_log_directory {tmp_path}/logs
         run_step first true & {second_step} & wait; check_steps first second"""
     assert subprocess.call(["bash", "-c", script], cwd=ROOT) == expected_exit_code
+
+
+def test_a_skipped_step_is_listed_and_fails_nothing(tmp_path):
+    script = f"""source scripts/common.sh; source .ci/steps.sh; create_log_directory {tmp_path}/logs
+        run_step first true; skip_step second 'no history'; check_steps first"""
+    output = subprocess.check_output(["bash", "-c", script], cwd=ROOT, text=True)
+    assert "=== second SKIPPED: no history" in output.partition("=== Results")[2]
