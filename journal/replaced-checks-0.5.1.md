@@ -82,3 +82,14 @@ No seed was replaced, and no bound on a delay or a loss was raised. None of thes
 The 250 ms bound of `ExpectedFailureUnevenLoss...` covers every attempt again, and `ThePoolMetricCountsBlocks...` has its recovery again.
 `ALogWithACorruptBatchIsNoSecondState` now waits until each log's middle precedes its last write, and `IncrementRowTest` dates its row after any running increment. Two `DiskWaits` cases check blocks instead of waits, since the margin is removed.
 Another model judged the first two changes equal, and found that one `DiskWaits` case had also lost its limit of blocks and its short quarantine, which are restored.
+
+## The looser rows, restored
+
+A model that had not made those changes wrote these. The existing cases keep their assertions.
+
+| Row | Now |
+| --- | --- |
+| `history_test` | `VerifiedStatesTest` has the old expectations with run records: two states know the ports without the third node, and beside a corrupt log, which is itself no second state. Without run records the old ones were wrong, since a truncated log or a rolled-back volume passes for intact after a reboot. So was the one for two states of which one is torn: that case flips a byte of a batch that may have been synced |
+| `directory_owner_test` | The old last case showed that two intact states know the ports beside a copy, not that a copy is intact. `VerifiedStatesTest` has that, and the two cases with two nodes |
+| `deterministic_test` | `ARecoveryWithUnknownPortsQuarantinesAtMostAQuarter...` counts the withheld ports, and fills the quota. The old count of 24 mappings in the block required the lower half, where an unknown port is likely: [a bug](bugs/deterministic-pool-binds-port-twice.md) |
+| `random_primary.h` | It skips a policy only for the message of a quarantined port |

@@ -1,11 +1,13 @@
 // Deterministic pools (RFC 7422).
 #include <gmock/gmock.h>
 
+#include <bit>
 #include <set>
 
 #include "base/errors.h"
 #include "nat/policy/port_forwards.h"
 #include "nat/pool/idle_reserver.h"
+#include "nat/pool/recovery_quarantine.h"
 #include "tests/conformance/fixture.h"
 
 namespace ftnat::test {
@@ -139,6 +141,23 @@ TEST_P(Deterministic, ARecoveryQuarantinesAtMostAQuarterOfAnIdleBlock) {
   std::set<std::uint16_t> ports;
   for (std::uint16_t port = 1; port <= 25; ++port) ports.insert(open_mapping(make_inside(0, port)).port);
   EXPECT_EQ(std::ranges::count_if(ports, [](std::uint16_t port) { return port < 1056; }), 24);
+}
+
+// A further block precedes the lower half of the assigned one, so the mappings do not show the quarter.
+TEST_P(Deterministic, ARecoveryWithUnknownPortsQuarantinesAtMostAQuarterOfAnIdleBlock) {
+  settings.max_ports_per_subscriber = 64;
+  add_pool(32);
+  start_nat();
+  reserve_idle_ports();
+  get_nat().start_recovery_quarantine(/*has_unknown_ports=*/true);
+  const nat::NatState& state = get_state();
+  const std::uint32_t group =
+      state.pool.get_first_group(state.get_policy().find_block({kFirstAssigned, 1024}));
+  EXPECT_EQ(std::popcount(nat::get_quarantined_ports(state, group, get_time())), 8);
+  std::set<std::uint16_t> ports;
+  for (std::uint16_t port = 1; port <= 64; ++port) ports.insert(open_mapping(make_inside(0, port)).port);
+  EXPECT_EQ(ports.size(), 64U);
+  EXPECT_EQ(std::ranges::count_if(ports, [](std::uint16_t port) { return port >= 1040 && port < 1056; }), 16);
 }
 
 TEST_P(Deterministic, AnAssignmentNeverChangesAndRetiresOnceItHasDrained) {

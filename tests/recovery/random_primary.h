@@ -42,7 +42,9 @@ class RandomPrimary {
       policy = draw_policy();
       try {
         FTNAT_ASSERT(nat::release_conflicting_spare_blocks(executors_[0], *policy, now_));
-      } catch (const InputError&) {
+      } catch (const InputError& error) {
+        if (std::string_view(error.what()).find("that the last recovery lost") == std::string_view::npos)
+          throw;
         policy = nullptr;  // An added static mapping has a quarantined port.
       }
     }

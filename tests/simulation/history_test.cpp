@@ -205,14 +205,14 @@ TEST_F(HistoryTest, WithoutRunRecordsOnlyARecoveryFromThreeStatesKnowsThePorts) 
   EXPECT_TRUE(has_unknown_ports(0));
 }
 
-TEST_F(HistoryTest, ALogWithACorruptBatchIsNoSecondState) {
-  start_unobserved_group();
-  world_.scheduler.run_for(2 * kSecondNs);
-  // Each snapshot starts a log file, whose middle must precede the last write for the damage to be no tear.
+// Each snapshot starts a log file, whose middle must precede the last write for the damage to be no tear.
+void wait_for_long_logs(World& world) {
+  world.scheduler.run_for(2 * kSecondNs);
   const auto has_long_log = [&](NodeIndex node) {
     const auto count_batches = [](Bytes bytes) { return recovery::ParsedLog(bytes).get_batches().size(); };
     bool is_long = false;
-    for (const auto& [name, file] : get_process(node).get_disk().create_crash_image(world_.scheduler)) {
+    for (const auto& [name, file] :
+         world.machines[node].process->get_disk().create_crash_image(world.scheduler)) {
       if (!name.ends_with(".log") || file.bytes.empty()) continue;
       const Bytes bytes = file.bytes;
       is_long = count_batches(bytes.first(bytes.size() / 2)) + 2 <= count_batches(bytes);
@@ -220,9 +220,14 @@ TEST_F(HistoryTest, ALogWithACorruptBatchIsNoSecondState) {
     return is_long;
   };
   for (int step = 0; !has_long_log(0) || !has_long_log(1); ++step) {
-    ASSERT_LT(step, 50);
-    world_.scheduler.run_for(100 * kMillisecondNs);
+    if (step == 50) throw Violation("the logs of nodes 0 and 1 stay short");
+    world.scheduler.run_for(100 * kMillisecondNs);
   }
+}
+
+TEST_F(HistoryTest, ALogWithACorruptBatchIsNoSecondState) {
+  start_unobserved_group();
+  wait_for_long_logs(world_);
   crash_nodes({0, 1, 2});
   const std::array disks = {world_.machines[0].disk, world_.machines[1].disk, world_.machines[2].disk};
   const auto recovers_with_unknown_ports = [&](Nodes nodes, NodeIndex damaged_node, bool is_torn) {
@@ -245,6 +250,75 @@ TEST_F(HistoryTest, ALogWithACorruptBatchIsNoSecondState) {
     EXPECT_FALSE(recovers_with_unknown_ports({0, 1, 2}, node, /*is_torn=*/true));
     EXPECT_TRUE(recovers_with_unknown_ports({0, 1, 2}, node, /*is_torn=*/false));
   }
+}
+
+// No machine reboots, so the run records verify each intact state, and two of those know the ports.
+class VerifiedStatesTest : public HistoryTest {
+ protected:
+  void SetUp() override {
+    world_.is_traffic_paused = true;
+    world_.start({.has_run_records = true, .are_hosts_observed = false, .has_true_wall_clocks = true});
+    start_new_group();
+    wait_for_long_logs(world_);
+  }
+  void kill_group() {
+    for (const NodeIndex node : {0, 1, 2}) {
+      const auto record = world_.machines[node].run_record;
+      crash_nodes({node});
+      *world_.machines[node].run_record = *record;
+    }
+  }
+  void corrupt_log(NodeIndex node) {
+    for (auto& [name, file] : world_.machines[node].disk) {
+      if (name.ends_with(".log") && !file.bytes.empty()) file.bytes[file.bytes.size() / 2] ^= 1;
+    }
+  }
+  void replace_with_copy(NodeIndex node) {
+    world_.machines[node].disk = copy_files(world_.machines[node].disk);
+  }
+  bool recovers_with_unknown_ports(Nodes nodes) {
+    start_nodes(nodes);
+    return has_unknown_ports(recover_on(0));
+  }
+};
+
+TEST_F(VerifiedStatesTest, TwoKnowThePortsWithoutTheThirdNode) {
+  kill_group();
+  EXPECT_FALSE(recovers_with_unknown_ports({0, 1}));
+}
+
+TEST_F(VerifiedStatesTest, TwoKnowThePortsBesideACorruptLog) {
+  kill_group();
+  corrupt_log(1);
+  EXPECT_FALSE(recovers_with_unknown_ports({0, 1, 2}));
+}
+
+TEST_F(VerifiedStatesTest, ACorruptLogIsNoSecondState) {
+  kill_group();
+  corrupt_log(1);
+  EXPECT_TRUE(recovers_with_unknown_ports({0, 1}));
+}
+
+TEST_F(VerifiedStatesTest, TwoKnowThePortsBesideACopy) {
+  kill_group();
+  replace_with_copy(1);
+  EXPECT_FALSE(recovers_with_unknown_ports({0, 1, 2}));
+}
+
+TEST_F(VerifiedStatesTest, ACopyIsNoSecondState) {
+  kill_group();
+  replace_with_copy(1);
+  EXPECT_TRUE(recovers_with_unknown_ports({0, 1}));
+}
+
+TEST_F(VerifiedStatesTest, ACopyIsASecondStateOnceItsNodeHasCaughtUp) {
+  stop_nodes({1});
+  replace_with_copy(1);
+  start_nodes({1});
+  ASSERT_TRUE(wait_until_protected());
+  run_rounds(8);
+  kill_group();
+  EXPECT_FALSE(recovers_with_unknown_ports({0, 1}));
 }
 
 TEST_F(HistoryTest, ACrashOfANodeThatAlwaysRanAloneLeavesNoUnknownPorts) {
