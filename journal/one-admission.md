@@ -73,3 +73,16 @@ Instructions by callgrind in `instruction_load`, with GCC 12. A connection is it
 | Its replay | 4,859 | 5,010 | 5,010 |
 
 The middle column has the admission's first version, and the last its final one. It changes no code that a steady packet runs. All fixes together add 0.7% to an IPv4 connection, 1.2% to a NAT64 one and 2% to a steady NAT64 packet.
+
+With the later fixes of `src/nat` too (the port masks, a RST's time in its row, rest rows, the copy of each reference count), in one run:
+
+| Figure | 0.5.0 | Later | Change |
+| --- | --- | --- | --- |
+| Steady packet | 272.7 | 275 | 0.8% |
+| Connection, with its opening | 9,190 | 9,395 | 2.2% |
+| Its replay | 4,457 | 4,598 | 3.2% |
+| Steady NAT64 packet | 637.4 | 651 | 2.1% |
+| NAT64 connection | 14,399 | 14,783 | 2.7% |
+| Its replay | 4,859 | 5,144 | 5.9% |
+
+`instruction_load` has no figure for an opening alone. If all 205 added instructions of a connection were its opening's, that would be the bound.

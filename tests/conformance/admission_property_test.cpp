@@ -380,8 +380,11 @@ TEST_P(AdmissionProperty, NoConnectionOpensAgainstThePolicyInForce) {
     run_seed(seed);
   for (const char* expected : {"new row", "ended row", "expired row", "reused tuple", "hairpin", "old sender",
                                "old receiver", "forward", "MAP", "full cone", "contacted address",
-                               "firewall_denied", "connection_quota", "port_quota", "mapping_removed"})
+                               "firewall_denied", "connection_quota", "port_quota"})
     EXPECT_TRUE(HasFailure() || covered_cases.contains(expected)) << expected;
+  // Only level 0 refuses a row for its old filtering.
+  EXPECT_TRUE(HasFailure() || covered_cases.contains("mapping_removed") ||
+              read_environment_number("FTNAT_FORMAT_LEVEL", 0) != 0);
 }
 
 }  // namespace

@@ -454,6 +454,36 @@ INSTANTIATE_TEST_SUITE_P(, ReplacedMachineTest, testing::Bool(),
                            return test.param ? "WithRule" : "Mutant";
                          });
 
+// The parameter says whether the rule is in force.
+class LevelZeroRecoveryTest : public ReplacedMachineTest {
+ protected:
+  void SetUp() override {
+    for (Machine& machine : world_.machines) machine.newest_level = 0;
+    ReplacedMachineTest::SetUp();
+  }
+};
+
+TEST_P(LevelZeroRecoveryTest, AReplacedMachinesStateIsNotIntact) {
+  test_rule("trust_replaced_machine");
+  return_old_machine();
+  start_nodes({0, 1});
+  EXPECT_EQ(resumes_service(), !GetParam());
+}
+
+TEST_P(LevelZeroRecoveryTest, AnEpochThatNoDiskHasSyncedNeedsNoOperator) {
+  test_rule("require_lost_epoch");
+  const Epoch epoch = world_.far_end.fence_epoch;
+  for (const NodeIndex node : {1, 2}) get_process(node).stall_tasks("disk", kSecondNs);
+  cut_power({0});
+  ASSERT_TRUE(world_.run_until([&] { return world_.far_end.fence_epoch > epoch; }, kSecondNs));
+  run_rounds(1);
+  cut_power({1, 2});
+  start_nodes({0, 1, 2});
+  EXPECT_EQ(resumes_service(), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(, LevelZeroRecoveryTest, testing::Bool());
+
 TEST_F(AutomaticRecoveryTest, ASupersededMachineStartsOnlyOnceItIsEmptied) {
   Machine& machine = world_.machines[1];
   const std::shared_ptr<Process> old_process = machine.replaced = std::exchange(machine.process, nullptr);
