@@ -387,6 +387,7 @@ class ReplacedMachineTest : public RecoveryRuleTest {
     crash_nodes({0, 1});
     world_.links = {};
     world_.machines[0].disk.clear();
+    world_.reboot_machine(0);  // Its run record would show the replacement too.
     machine.disk = old_disk;
     machine.run_record = old_record;
   }

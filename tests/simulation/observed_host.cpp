@@ -45,6 +45,11 @@ void ObservedHost::report_installed_policy() {
 }
 
 void ObservedHost::observe_state() {
+  const node::NodeComponents& observed = process_.get_components();
+  if (const BatchIndex batch =
+          observed.disk_store.get_synced_batch(observed.follower.state.get_identity().log_id);
+      batch != 0)
+    last_synced_batch_ = batch;
   report_installed_policy();
   report_changed_connections();
   if (has_lease()) check_lease(world_.scheduler.get_time_ns());

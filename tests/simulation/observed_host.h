@@ -36,6 +36,8 @@ class ObservedHost final : public group::StateHost {
     return committed_batch_ != 0 && get_state_status() == group::StateStatus::kReady;
   }
   [[nodiscard]] BatchIndex get_durable_batch() const { return durable_batch_; }
+  // The store's last report other than 0. After a failed rename it reports 0, although its files remain.
+  [[nodiscard]] BatchIndex get_last_synced_batch() const { return last_synced_batch_; }
 
   // Faults.
   void lose_state();
@@ -109,6 +111,7 @@ class ObservedHost final : public group::StateHost {
   Epoch reported_epoch_ = 0;  // The last one that this node has begun.
   BatchIndex committed_batch_ = 0;
   BatchIndex durable_batch_ = 0;
+  BatchIndex last_synced_batch_ = 0;
   MonotonicNs cold_replay_end_ns_ = 0;
   MonotonicNs caught_up_ns_ = 0;  // The rows have had every batch that was committed before this time.
   std::vector<nat::Connection> connections_;  // By slot, as the ConnectionChecker knows them.

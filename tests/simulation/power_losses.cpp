@@ -61,11 +61,8 @@ BatchIndex cut_power_after_disk_faults(World& world, RunResult& result) {
       if (is_reload_confirmed) required_batch = std::max(required_batch, reloaded_policy->get_batch());
     }
     std::array<BatchIndex, kGroupSize> synced_batches;
-    for (NodeIndex node = 0; node < kGroupSize; ++node) {
-      const node::NodeComponents& components = world.machines[node].process->get_components();
-      synced_batches[node] =
-          components.disk_store.get_synced_batch(components.follower.state.get_identity().log_id);
-    }
+    for (NodeIndex node = 0; node < kGroupSize; ++node)
+      synced_batches[node] = world.machines[node].process->get_host().get_last_synced_batch();
     std::ranges::sort(synced_batches, std::greater());
     required_batch = std::max(required_batch, synced_batches[0]);
     stored_batch = std::max(stored_batch, synced_batches[1]);
