@@ -138,7 +138,8 @@ def pass_probe(record, fault_name, is_selected):
     *_, probe = (transit for transit in record.transits.values()
                  if is_selected(transit) and transit.sent_s < event["heal_s"] < transit.received_s
                  and record.may_be_at(transit, event["failed_nodes"]))
-    emitted = next(transit.emitted for transit in record.emissions if is_selected(transit))
+    # A stall before the reload can lose every large packet, and check_reloads reads only the sent size.
+    emitted = next(filter(is_selected, record.emissions), record.emissions[0]).emitted
     record.transits[probe.sent.serial] = dataclasses.replace(probe, emitted=emitted, received_s=probe.sent_s)
     record.emissions.append(record.transits[probe.sent.serial])
 
