@@ -22,7 +22,7 @@ PAUSING_NODE = str(BUILD_DIRECTORY / "tests/real_clients/pausing_node")
 DROP_PRIVILEGES = "setpriv --bounding-set -all,+bpf,+perfmon,+net_admin,+net_raw,+ipc_lock,+dac_read_search"
 READ_LEASE_S = 0.5
 SWITCHOVER_RACE_ERRORS = ("no replica is caught up", "the primary is not serving", "was abandoned",
-                          "the target was not elected")
+                          "the target was not elected", "is not the primary")
 PROBE_ADDRESSES = [[f"{subnet}.{host}" for host in (31, 32, 33)] for subnet in ("100.64.0", "198.51.100")]
 
 
