@@ -86,3 +86,5 @@ With the later fixes of `src/nat` too (the port masks, a RST's time in its row, 
 | Its replay | 4,859 | 5,144 | 5.9% |
 
 `instruction_load` has no figure for an opening alone. If all 205 added instructions of a connection were its opening's, that would be the bound.
+
+On that code, `BurstProperty` with all features passed the 2,000 seeds from `FTNAT_FIRST_SEED=700000` at each format level, and `AdmissionProperty` 2,007 at each.
