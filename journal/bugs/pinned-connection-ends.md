@@ -9,7 +9,7 @@
   `ItsReportsDoNotEndThePinOfAnotherNodesCrash` guards the other side.
 - **Cost.** Four bytes in a RST's record, and a third scan after a pause. 0.5.0 ignores the word, so it needs no level.
 
-## What bounds the pins now
+## What bounded the pins after this fix
 
 The old limit kept a flapping node from filling the table. But a node that was only paused or cut off reports its segments when it returns, so its pins have no purpose after that.
 Each node keeps one *reported* interval: from the start of the youngest process until the last time up to which both peers have reported. A primary unpins the RSTs in it. A crash restarts the interval, so no pin of a crash is ever in it.
@@ -19,7 +19,7 @@ Each node keeps one *reported* interval: from the start of the youngest process 
 | Keep a limit | It ends a live connection, which is worse than a refusal |
 | Delay the return of a node that keeps crashing | Not built. It leaves the group unprotected for longer |
 | A young node passes no TCP segment before a barrier | Not built. It would bound the pinned share, but slow every takeover by a node that has just returned |
-| **No limit** | Chosen |
+| **No limit** | Chosen, and [replaced](crash-loop-fills-the-table.md) |
 
 So repeated crashes cost room. By calculation, if 15% of the connections end with a RST, each crash keeps the rows of 0.3 s of new connections for `tcp_established`. A table with room for 100 s of new connections more is full after about 330 crashes within two hours,
 and one with 10 s, as at the reference load, after 33. The pauses that no healthy 2 s follow before a crash count as well.

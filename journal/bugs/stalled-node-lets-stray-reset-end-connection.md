@@ -11,5 +11,5 @@
 | --- | --- |
 | A count of dropped TCP frames in the heartbeat | Rejected. A stalled worker counts nothing until it runs again, and a port's own losses are not counted |
 | Pin every RST of a late period | Rejected. One lossy link would pin all RSTs for as long as it lasts. Only an episode's first failure pins, for the segments that a stalled worker has emitted |
-| Keep the pin of a node that has returned | Rejected for the same reason. Its reports cover what it emitted, not what it dropped. So a dropped challenge ACK is covered only while there is room, which the manual lists as a limit |
+| Keep the pin of a node that has returned | Rejected for the same reason. Its reports cover what it emitted, not what it dropped. So a dropped challenge ACK is covered only while there is room, which is a [known issue](crash-loop-fills-the-table.md#a-dropped-challenge-ack) |
 | When has a flickering node reported? | After 750 ms on time in all. Requiring them without a gap would keep its pins for as long as it flickers |

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "group/context.h"
 #include "nat/translate/connection_update.h"
 
 namespace ftnat::primary {
@@ -12,6 +13,12 @@ namespace {
 constexpr std::uint32_t kScannedSlotsPerStep = 8192;
 // Leaves the CPU and the operator's stream to others. 20 million slots take half a second.
 constexpr MonotonicNs kScanStepIntervalNs = 200 * kMicrosecondNs;
+// A census's work on a pinned row takes as long as the scan of that many slots.
+constexpr std::uint32_t kPinCostInSlots = 32;
+// Their records are then fewer than the sweepers' expiries may be.
+constexpr std::uint32_t kEndedPinsPerStep = 64;
+// Meanwhile the sweeper removes the ended rows, whose room the next census then finds free.
+constexpr MonotonicNs kCensusIntervalNs = 6 * kSecondNs;
 
 // Logs the demotion as of reset_ms. Returns false if the stream is full, or the row in `slot` no longer
 // equals `connection`.
@@ -30,6 +37,17 @@ bool demote_reset(nat::Executor& executor, std::uint32_t slot, const nat::Connec
                                      .time_ms = reset_ms},
                                     log_record) ||
          state.connections.load(slot).row == connection;
+}
+
+bool is_live_pin(const nat::Connection& row, GroupTimeMs now_ms) {
+  return row.protocol == packet::Protocol::kTcp && row.kind == nat::ConnectionKind::kFlow && row.is_pinned &&
+         row.is_live(now_ms);
+}
+
+GroupTimeMs get_delay_until_overdue(const nat::NatState& state, const nat::Connection& row,
+                                    GroupTimeMs now_ms) {
+  const GroupTimeMs reclaim_ms = nat::kTickMs * row.get_reclaim_tick(state.get_policy().get_timeouts(row));
+  return std::max(reclaim_ms, now_ms) - now_ms;
 }
 
 }  // namespace
@@ -63,6 +81,65 @@ bool ResetDemoter::visit_slot(const Scan& scan, nat::Executor& executor, GroupTi
          demote_reset(executor, scan.next_slot, row, pins_row, reset_ms);
 }
 
+bool ResetDemoter::count_pins(Census& census, const nat::NatState& state, GroupTimeMs now_ms) {
+  if (state.get_policy().get_data().format_level == 0) return true;
+  const std::uint32_t end_slot = state.get_connection_end_slot();
+  for (std::uint32_t cost = 0; cost < kScannedSlotsPerStep && census.next_slot < end_slot;
+       ++cost, ++census.next_slot) {
+    const nat::Connection row = state.connections.load(census.next_slot).row;
+    if (!is_live_pin(row, now_ms)) continue;
+    cost += kPinCostInSlots;
+    const GroupTimeMs delay_ms = get_delay_until_overdue(state, row, now_ms);
+    census.min_delay_ms = std::min(delay_ms, census.min_delay_ms.value_or(delay_ms));
+    if (delay_ms == 0) census.pins.add_pin(state, census.next_slot, row);
+  }
+  return census.next_slot >= end_slot;
+}
+
+bool ResetDemoter::end_excess_pins(Census& census, nat::Executor& executor, GroupTimeMs now_ms) {
+  const nat::NatState& state = executor.get_state();
+  for (std::uint32_t count = 0; count < kEndedPinsPerStep; ++count) {
+    if (!executor.get_stream().has_space(nat::kMaxStateRecordBytes)) return false;
+    const std::optional<std::uint32_t> slot = census.pins.pop_oldest_slot();
+    if (!slot) return true;
+    const nat::Connection row = state.connections.load(*slot).row;
+    if (!is_live_pin(row, now_ms) || get_delay_until_overdue(state, row, now_ms) != 0 ||
+        !census.pins.select_pin(state, row))
+      continue;
+    // A repeated scan would pin an unpinned row again. If the row has changed, the next census decides.
+    executor.terminate_if_unchanged(*slot, row, now_ms);
+  }
+  return false;
+}
+
+MonotonicNs ResetDemoter::step_census(MonotonicNs now_ns) {
+  const Epoch epoch = writer_.get_epoch();
+  if (census_ && census_->epoch != epoch) census_.reset();
+  if (!census_) {
+    const MonotonicNs start_ns =
+        epoch == census_epoch_ ? next_census_ns_ : last_census_ns_ + kCensusIntervalNs;
+    if (!writer_.is_epoch_open(epoch) || now_ns < start_ns) return now_ns + kMaxStepIntervalNs;
+    census_ = Census{.epoch = epoch};
+    census_epoch_ = epoch;
+  }
+  Census& census = *census_;
+  bool is_finished = false;
+  const auto advance_census = [&](nat::Executor& executor, GroupTimeMs now_ms) {
+    census.is_counted = census.is_counted || count_pins(census, executor.get_state(), now_ms);
+    is_finished = census.is_counted && end_excess_pins(census, executor, now_ms);
+  };
+  if (!writer_.run_operator_inputs(epoch, advance_census, /*needs_cleanup=*/false))
+    return now_ns + kMaxStepIntervalNs;
+  if (!is_finished) return now_ns + kScanStepIntervalNs;
+  last_census_ns_ = now_ns;
+  next_census_ns_ =
+      census.min_delay_ms
+          ? now_ns + std::max(kCensusIntervalNs, convert_ms_to_ns(census.min_delay_ms->get_value()))
+          : group::kNeverNs;
+  census_.reset();
+  return now_ns + kMaxStepIntervalNs;
+}
+
 MonotonicNs ResetDemoter::step(MonotonicNs now_ns) {
   step_count_.add();
   if (const BatchIndex first_batch = requested_batch_.exchange(0); first_batch != 0) {
@@ -80,7 +157,8 @@ MonotonicNs ResetDemoter::step(MonotonicNs now_ns) {
     }
     scan_ = std::move(next_scan);
   }
-  if (!scan_) return now_ns + kMaxStepIntervalNs;
+  if (!scan_) return step_census(now_ns);
+  census_epoch_ = 0;
   Scan& scan = *scan_;
   bool is_finished = false;
   const auto scan_slots = [&](nat::Executor& executor, GroupTimeMs now_ms) {

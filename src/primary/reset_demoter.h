@@ -3,7 +3,8 @@
 // a connection survives if its hosts kept it.
 //
 // From format level 1 it also *pins* the rows whose RST is in a failure's window, which then stay even if
-// room is short. Only evidence ends a pin: a segment of the connection, or the failed node's own reports.
+// room is short. Evidence ends a pin: a segment of the connection, or the failed node's own reports.
+// So does a *census* of the table, if the pins of several crashes take too much room (pin_census.h).
 #pragma once
 
 #include <span>
@@ -11,6 +12,7 @@
 
 #include "group/state_host.h"
 #include "primary/log_writer.h"
+#include "primary/pin_census.h"
 
 namespace ftnat::primary {
 
@@ -37,15 +39,30 @@ class ResetDemoter final : public Task {
     std::uint32_t end_slot = UINT32_MAX;
     std::vector<group::FailureWindow> windows;
   };
+  struct Census {
+    Epoch epoch = 0;
+    std::uint32_t next_slot = 0;
+    bool is_counted = false;
+    std::optional<GroupTimeMs> min_delay_ms;  // Until a pin is overdue. Empty if no row is pinned.
+    PinCensus pins;
+  };
 
   // Returns false if the slot must be visited again.
   static bool visit_slot(const Scan& scan, nat::Executor& executor, GroupTimeMs now_ms);
+  // These two return whether their part of `census` is complete.
+  static bool count_pins(Census& census, const nat::NatState& state, GroupTimeMs now_ms);
+  static bool end_excess_pins(Census& census, nat::Executor& executor, GroupTimeMs now_ms);
+  MonotonicNs step_census(MonotonicNs now_ns);
 
   LogWriter& writer_;
   std::atomic<BatchIndex> requested_batch_{0};  // 0: none. A later request covers an earlier one.
   WatchedMutex windows_mutex_;                  // Held only for a copy.
   std::vector<group::FailureWindow> requested_windows_ GUARDED_BY(windows_mutex_);
   std::optional<Scan> scan_;
+  std::optional<Census> census_;  // A scan suspends it.
+  Epoch census_epoch_ = 0;        // Of the last census. 0 if a scan may have added pins since its start.
+  MonotonicNs last_census_ns_ = 0;
+  MonotonicNs next_census_ns_ = 0;  // Applies in census_epoch_.
   Counter step_count_;
 };
 

@@ -427,6 +427,137 @@ TEST_F(StaleRowTest, RepeatedFailuresEndNoEarlierPin) {
   }
 }
 
+// Node 1 crashes every 3 s, each time just after a connection's RST.
+class CrashLoopTest : public StaleRowTest {
+ protected:
+  static constexpr std::uint32_t kLimit = 24;
+  static constexpr std::uint16_t kFirstPort = 6000;
+
+  void start_with_limit(std::uint32_t nat::NatSettings::*limit) {
+    start_idle_group(/*established_timeout_ms=*/1'000'000);
+    edit_settings([&](nat::NatSettings& settings) { settings.*limit = kLimit; });
+    world_.scheduler.run_for(3 * kSecondNs);
+  }
+
+  // Returns false if the connection is refused.
+  bool open_connection(std::uint16_t index) {
+    flow_.inside.port = kFirstPort + index;
+    if (!send_segment(Side::kInside, kTcpSyn, 1000, 0)) return false;
+    EXPECT_TRUE(send_segment(Side::kOutside, kTcpSyn | kTcpAck, 2000, 1001));
+    EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001));
+    return true;
+  }
+
+  // Returns the number of refused connections. Their indexes are from 1 to crash_count.
+  int run_crash_loop(std::uint16_t crash_count) {
+    int refused_count = 0;
+    for (std::uint16_t index = 1; index <= crash_count; ++index) {
+      if (open_connection(index)) {
+        EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+      } else {
+        ++refused_count;
+      }
+      restart_node(1);
+      world_.scheduler.run_for(3 * kSecondNs);
+    }
+    return refused_count;
+  }
+
+  [[nodiscard]] bool has_pinned_row(std::uint16_t index) {
+    flow_.inside.port = kFirstPort + index;
+    const auto found = get_process(2).get_components().state.find_connection(flow_.get_outbound_key());
+    return found.slot != nat::kNoSlot && found.version.row.is_pinned != 0;
+  }
+
+  void check_pin_limit() {
+    constexpr std::uint16_t kCrashCount = kLimit + 4;
+    EXPECT_EQ(run_crash_loop(kCrashCount), 0);
+    EXPECT_FALSE(has_pinned_row(1));
+    for (std::uint16_t age = 0; age < kLimit / 2; ++age)
+      EXPECT_TRUE(has_pinned_row(kCrashCount - age)) << age;
+  }
+};
+
+TEST_F(CrashLoopTest, ThePinsDoNotFillTheConnectionQuota) {
+  start_with_limit(&nat::NatSettings::max_connections_per_subscriber);
+  check_pin_limit();
+}
+
+TEST_F(CrashLoopTest, ThePinsDoNotFillThePortQuota) {
+  start_with_limit(&nat::NatSettings::max_ports_per_subscriber);
+  check_pin_limit();
+}
+
+TEST_F(CrashLoopTest, ThePinsDoNotFillTheTable) {
+  start_with_limit(&nat::NatSettings::max_connections);
+  check_pin_limit();
+}
+
+TEST_F(CrashLoopTest, ThePinsDoNotKeepAllBlocksOfAnAddress) {
+  constexpr std::uint32_t kBlockCount = 6;
+  start_with_limit(&nat::NatSettings::max_connections_per_subscriber);
+  for (std::uint32_t index = 0; index < kBlockCount; ++index, ++flow_.inside.address.value)
+    ASSERT_EQ(run_crash_loop(1), 0);
+  world_.scheduler.run_for(12 * kSecondNs);
+  EXPECT_TRUE(open_connection(0));
+  --flow_.inside.address.value;
+  EXPECT_TRUE(has_pinned_row(1));
+}
+
+TEST_F(CrashLoopTest, ThePinsOfOneCrashStayInAFullQuota) {
+  start_with_limit(&nat::NatSettings::max_connections_per_subscriber);
+  for (std::uint16_t index = 0; index < kLimit; ++index) ASSERT_TRUE(open_connection(index));
+  for (std::uint16_t index = 0; index < kLimit; ++index) {
+    flow_.inside.port = kFirstPort + index;
+    ASSERT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  }
+  restart_node(1);
+  world_.scheduler.run_for(20 * kSecondNs);
+  for (std::uint16_t index = 0; index < kLimit; ++index) EXPECT_TRUE(has_pinned_row(index)) << index;
+}
+
+TEST_F(CrashLoopTest, ANewPrimaryLimitsThePinsWithoutAFurtherCrash) {
+  start_with_limit(&nat::NatSettings::max_connections_per_subscriber);
+  ASSERT_EQ(run_crash_loop(4), 0);
+  world_.scheduler.run_for(10 * kSecondNs);
+  ASSERT_TRUE(has_pinned_row(1));
+  edit_settings([](nat::NatSettings& settings) { settings.max_connections_per_subscriber = 4; });
+  run_rounds(4);
+  switch_primary(2);
+  world_.scheduler.run_for(15 * kSecondNs);
+  EXPECT_FALSE(has_pinned_row(1));
+  EXPECT_TRUE(has_pinned_row(4));
+}
+
+TEST_F(CrashLoopTest, ExpectedFailureItEndsAConnectionWhoseChallengeAckTheFirstCrashLost) {
+  start_with_limit(&nat::NatSettings::max_connections_per_subscriber);
+  ASSERT_TRUE(open_connection(0));
+  run_rounds(1);
+  get_process(1).stall_tasks("replay", 8 * kRoundNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  restart_node(1);
+  world_.scheduler.run_for(3 * kSecondNs);
+  ASSERT_TRUE(has_pinned_row(0));
+  EXPECT_EQ(run_crash_loop(kLimit + 4), 0);
+  const bool is_kept = has_pinned_row(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+}
+
+TEST_F(StaleRowTest, ExpectedFailureAChallengeAckThatAStalledWorkerDropsEndsAConnectionWhileRoomIsShort) {
+  transitory_timeout_ms_ = 3000;
+  establish_connection();
+  edit_settings([](nat::NatSettings& settings) { settings.max_connections_per_subscriber = 1; });
+  world_.scheduler.run_for(4 * kSecondNs);
+  for (const char* name : {"worker-0", "worker-1"}) get_process(1).stall_tasks(name, 2 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  EXPECT_FALSE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  world_.scheduler.run_for(12 * kSecondNs);
+  const bool has_row =
+      get_process(2).get_components().state.find_connection(flow_.get_outbound_key()).slot != nat::kNoSlot;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_row), "has_row");
+}
+
 TEST_F(StaleRowTest, ARepeatedScanPinsNoResetAfterTheFailureWindow) {
   transitory_timeout_ms_ = 20'000;
   establish_connection();
