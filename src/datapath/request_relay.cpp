@@ -43,6 +43,10 @@ RequestRelay::RequestRelay(const WorkerEnvironment& environment, WorkerPool& wor
 
 bool RequestRelay::relay_messages(BatchIndex released_batch) {
   release_answers(released_batch);
+  const LogPosition released_position{released_position_.epoch, released_batch};
+  // Before the workers get the reports.
+  workers_.get_link_feedback().set_reported_batch(
+      reported_position_ > released_position ? reported_position_.batch : 0);
   bool has_relayed = false;
   for (std::size_t index = 0; index < workers_.get_worker_count(); ++index) {
     Worker& worker = workers_.get_worker(index);
@@ -56,7 +60,7 @@ bool RequestRelay::relay_messages(BatchIndex released_batch) {
       }
     });
   }
-  send_reports();
+  send_reports(std::max(released_position, reported_position_));  // A report may repeat a peer's route.
   return send_requests() || has_relayed;
 }
 
@@ -74,16 +78,23 @@ bool RequestRelay::publish_inbox(std::size_t index) {
   return has_published;
 }
 
-void RequestRelay::send_reports() {
+void RequestRelay::send_reports(LogPosition released_position) {
   for (auto& [peer, reports] : unsent_reports_) {
     if (reports.empty()) continue;
-    if (network_.send_message(peer, get_object_bytes(group::FragmentsHeader()), reports) ||
-        reports.size() > kMaxSendBytes)
-      reports.clear();
+    const std::size_t report_bytes = reports.size();
+    const Bytes trailer = get_object_bytes(released_position);
+    reports.insert(reports.end(), trailer.begin(), trailer.end());
+    const bool is_sent = network_.send_message(peer, get_object_bytes(group::FragmentsHeader()), reports);
+    reports.resize(is_sent || report_bytes > kMaxSendBytes ? 0 : report_bytes);
   }
 }
 
 void RequestRelay::handle_fragment_reports(NodeIndex peer, Bytes reports) {
+  if (reports.size() % sizeof(nat::FragmentReport) == sizeof(LogPosition)) {
+    reported_position_ =
+        std::max(reported_position_, load_unaligned<LogPosition>(reports.last(sizeof(LogPosition)).data()));
+    reports = reports.first(reports.size() - sizeof(LogPosition));
+  }
   MessageQueue& inbox = get_inbox(report_message_count_++ % workers_.get_worker_count());
   if (inbox.get_bytes().size() + reports.size() <= FragmentExchange::kMaxQueueBytes) {
     inbox.push_message(

@@ -4,7 +4,9 @@
 // Requests go to the owner of the epoch of the last released batch. A worker thus has every answer of the
 // earlier epochs before it repeats a request to a new primary.
 //
-// Fragment reports go to both peers in any role, and are discarded wherever a queue is full.
+// Fragment reports go to both peers in any role, and are discarded wherever a queue is full. Each
+// message of reports ends with a released LogPosition, which 0.5.0 neither sends nor reads. The receiver
+// counts the fragments under that batch (datapath/late_count_filter.h) until it has released a later one.
 #pragma once
 
 #include "datapath/worker_pool.h"
@@ -47,7 +49,7 @@ class RequestRelay {
   // Returns whether the worker got messages.
   bool publish_inbox(std::size_t index);
   bool send_requests();
-  void send_reports();
+  void send_reports(LogPosition released_position);
   MessageQueue& get_inbox(std::size_t worker) {
     return workers_.get_worker(worker).get_inbox().get_unpublished();
   }
@@ -75,6 +77,7 @@ class RequestRelay {
   // By peer. They wait while its connection is full or absent.
   std::map<NodeIndex, std::vector<std::uint8_t>> unsent_reports_{{(self_ + 1) % kGroupSize, {}},
                                                                  {(self_ + 2) % kGroupSize, {}}};
+  LogPosition reported_position_;         // The latest that a message of reports has ended with.
   std::size_t report_message_count_ = 0;  // The workers share one FragmentCache, and take turns.
   // A later request of the same connection must not overtake one that was discarded.
   std::array<bool, kGroupSize> discards_requests_{};

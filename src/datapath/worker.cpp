@@ -225,9 +225,11 @@ void Worker::notify_link_task() {
   if (outbox_.publish_messages() || has_records) link_feedback_.report_work();
 }
 
-// The clock is read second, so no frame is counted under a batch from after its hold limit.
+// The clock is read last, so no frame is counted under a batch from after its hold limit. A peer's route for
+// a fragment may name a subscriber that was bound after this node's released batch.
 void Worker::update_count_batch() {
-  const BatchIndex batch = permission_.get_released_batch();
+  const BatchIndex reported_batch = link_feedback_.get_reported_batch();  // First: it may return to 0.
+  const BatchIndex batch = std::max(reported_batch, permission_.get_released_batch());
   const MonotonicNs now_ns = clock_.get_monotonic_ns();
   output_.expire_translated_frames(now_ns - hold_limit_ns_);
   if (batch != 0) client_.set_count_batch(batch, now_ns);

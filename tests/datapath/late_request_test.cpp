@@ -38,7 +38,7 @@ class LateRequest : public testing::Test {
     ASSERT_TRUE(sequencer_.seal_batch(header_, log_));
     recovery::fold_counters(state_.counters, std::array{log_.get_batch(log_.get_last_batch())});
     for (test::WorkerNode* node : {&replica_, &primary_}) {
-      node->commit_batches(log_.get_last_batch());
+      if (node == &primary_ || !is_replica_lagging_) node->commit_batches(log_.get_last_batch());
       node->controller.age_commits(clock_.now_ns);
       node->renew_lease();
       node->run_until_idle();
@@ -117,6 +117,7 @@ class LateRequest : public testing::Test {
   test::WorkerNode primary_{0, state_, sequencer_, log_, ports_[0], clock_};
   test::WorkerNode replica_{1, state_, sequencer_, log_, ports_[1], clock_};
   bool is_link_stalled_ = false;
+  bool is_replica_lagging_ = false;
 };
 
 TEST_F(LateRequest, ACountDoesNotReachTheNextSubscriberOfItsSlot) {
@@ -127,6 +128,25 @@ TEST_F(LateRequest, ACountDoesNotReachTheNextSubscriberOfItsSlot) {
   resume_link();
   EXPECT_EQ(count_ipv6_packets(), 1U);
   EXPECT_EQ(count_packets(0), 2U);
+}
+
+// The replica emits the second fragment by the primary's report, before it has released the binding's batch.
+TEST_F(LateRequest, ALaggingReplicasFragmentOfANewSubscriberIsCounted) {
+  is_replica_lagging_ = true;
+  run_for_ms(300);  // The counts of the replica's released batch are then late.
+  test::Ipv6Spec spec = test::make_ipv6_spec(
+      {.source = {{}, 1000}, .destination = kRemote, .payload = test::ByteVector(24, 1)},
+      {kFirstPrefixBits, 1}, embed_ipv4_address(settings_.nat64.prefix, kRemote.address));
+  spec.fragment_identification = 1;
+  ports_[0].get_queue(0).add_input({test::build_fragment_frame(spec, 0, 16)});
+  ports_[1].get_queue(0).add_input({test::build_fragment_frame(spec, 16, SIZE_MAX)});
+  run_for_ms(10);
+  for (const auto& [peer, reports] : primary_.network.fragment_reports) {
+    if (peer == replica_.self) replica_.relay.handle_fragment_reports(primary_.self, reports);
+  }
+  run_for_ms(5);
+  ASSERT_EQ(ports_[1].get_queue(0).take_output().size(), 1U);
+  EXPECT_EQ(count_ipv6_packets(), 2U);
 }
 
 TEST_F(LateRequest, ARepeatedCountDoesNotReachTheNextSubscriberOfItsSlot) {
