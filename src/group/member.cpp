@@ -203,13 +203,19 @@ bool Member::Protocol::awaits_last_primary() const {
 void Member::Protocol::advance_drain() {
   if ((awaits_second_voter() || awaits_third_voter() || awaits_own_fetch()) &&
       context_.now_ns < fetch_wait_end_ns_ && !(restart_witness_ && receiver_.has_state_on_disk())) {
+    // The wait suspends the drain's timeout. A restart would let each further fetch add a whole timeout.
+    if (std::exchange(is_drain_timed_, false)) earlier_drain_ns_ += context_.now_ns - stop_request_ns_;
     stop_request_ns_ = handover_start_ns_ = context_.now_ns;
     return;
   }
+  is_drain_timed_ = true;
   // A cold successor can take the traffic only after its replay, and routers only after a BGP update.
   const bool is_handing_over =
       (primary_ && primary_->get_successor()) || context_.condition.path.is_announcing_routes;
-  if (is_handing_over) stop_request_ns_ = context_.now_ns;
+  if (is_handing_over) {
+    stop_request_ns_ = context_.now_ns;
+    earlier_drain_ns_ = 0;
+  }
   is_draining_ = is_handing_over || !context_.host.drain_traffic();
   const bool has_draining_peer = std::ranges::any_of(context_.peers, [&](NodeIndex peer) {
     return membership_.has_recent_echo(peer) &&
@@ -219,7 +225,7 @@ void Member::Protocol::advance_drain() {
   const MonotonicNs timeout_ns =
       std::max(kDrainTimeoutNs, has_primary() ? context_.options.limits.hold_limit_ns : 0);
   const bool has_drained = (!is_draining_ && !has_draining_peer && !awaits_last_primary()) ||
-                           context_.check_deadline(stop_request_ns_ + timeout_ns);
+                           context_.check_deadline(stop_request_ns_ + timeout_ns - earlier_drain_ns_);
   // A peer that has only just failed must count as down when the witness is chosen.
   is_stopping_ = has_drained && membership_.has_polled_peers(stop_request_ns_);
 }

@@ -112,6 +112,8 @@ class Member::Protocol final : public PeerListener {
   MonotonicNs stop_request_ns_ = kNeverNs;
   MonotonicNs fetch_wait_end_ns_ = 0;
   MonotonicNs handover_start_ns_ = 0;  // The stop's request, or the end of its wait for a fetch.
+  MonotonicNs earlier_drain_ns_ = 0;   // Of the drain's timeout, used up before the last wait for a fetch.
+  bool is_drain_timed_ = false;        // The last advance_drain() waited for no fetch.
   bool is_draining_ = false;
   bool is_stopping_ = false;
   std::optional<CleanStopState> clean_stop_state_;

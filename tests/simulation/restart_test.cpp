@@ -200,6 +200,19 @@ TEST_F(RestartTest, AStopOfAllNodesDuringOneFetchLeavesThreeCleanDisks) {
   wait_for_protection(world_);
 }
 
+// Node 2's stalled worker never reports a finished drain, so only the hold limit of 750 ms ends it.
+TEST_F(RestartTest, APeersFetchSuspendsTheDrainTimeoutAndDoesNotRestartIt) {
+  start_group();
+  get_process(2).stall_tasks("worker-0", 5 * kSecondNs);
+  get_process(2).stop_cleanly();
+  const auto has_stopped = [&] { return get_status(2).role == group::Role::kStopped; };
+  ASSERT_FALSE(world_.run_until(has_stopped, 600 * kMillisecondNs));
+  restart_node(1);
+  get_process(1).stall_tasks("fetch", 400 * kMillisecondNs);
+  ASSERT_FALSE(world_.run_until(has_stopped, 400 * kMillisecondNs));
+  EXPECT_TRUE(world_.run_until(has_stopped, 400 * kMillisecondNs)) << world_.describe_nodes();
+}
+
 TEST_F(RestartTest, AFetchingNodeThatStopsFirstLeavesACleanDisk) {
   begin_fetch_after_clean_stop();
   for (const NodeIndex node : {2, 1, 0}) stop_node(node);
