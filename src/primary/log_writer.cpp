@@ -236,6 +236,7 @@ void LogWriter::synchronize_with_operator() {
 }
 
 bool LogWriter::run_in_epoch(Epoch epoch, const std::function<void()>& function) {
+  const std::lock_guard inputs_guard(inputs_mutex_);
   std::unique_lock lock(operator_mutex_);
   const bool is_open = is_epoch_open(epoch);
   if (is_open) function();
@@ -244,16 +245,30 @@ bool LogWriter::run_in_epoch(Epoch epoch, const std::function<void()>& function)
   return is_open;
 }
 
+void LogWriter::call_with_executor(const std::function<void(nat::Executor&, GroupTimeMs)>& function) {
+  rows_.captures.undo_log.trim_entries(operator_executor_.get_writer(),
+                                       follower_.dispatcher.get_committed_batch());
+  function(operator_executor_, get_group_time());
+}
+
 bool LogWriter::run_operator_inputs(Epoch epoch,
-                                    const std::function<void(nat::Executor&, GroupTimeMs)>& function,
-                                    bool needs_cleanup) {
+                                    const std::function<void(nat::Executor&, GroupTimeMs)>& function) {
   return run_in_epoch(epoch, [&] {
     if (has_submitted_policy_) return;
-    rows_.captures.undo_log.trim_entries(operator_executor_.get_writer(),
-                                         follower_.dispatcher.get_committed_batch());
-    if (needs_cleanup) cleanup_end_ns_.set(clock_.get_monotonic_ns() + kCleanupNs);
-    function(operator_executor_, get_group_time());
+    cleanup_end_ns_.set(clock_.get_monotonic_ns() + kCleanupNs);
+    call_with_executor(function);
   });
+}
+
+bool LogWriter::run_scan_inputs(Epoch epoch,
+                                const std::function<void(nat::Executor&, GroupTimeMs)>& function) {
+  const std::lock_guard guard(inputs_mutex_);
+  rows_.worker_gate.run_burst(operator_executor_.get_writer(), [&] {
+    // In this order, since stop() closes the epoch before it clears has_submitted_policy_.
+    if (!has_submitted_policy_ && is_epoch_open(epoch)) call_with_executor(function);
+  });
+  network_.wake();
+  return is_epoch_open(epoch);
 }
 
 std::optional<BatchIndex> LogWriter::stage_rules(Epoch epoch, const nat::StagedRules& rules) {

@@ -47,7 +47,7 @@ class LogWriter {
   // Whether every record and requested cut is in the log.
   [[nodiscard]] bool is_flushed() const { return !sequencer_.has_records() && !needs_batch_; }
   // Seals the records that are in the streams; later ones are undone. Returns false, and must be repeated,
-  // while another task is in one of the functions below.
+  // while another task is in one of the functions below, other than run_scan_inputs().
   bool stop();
 
   // For ReplayDriver. Builds the policy batch, if any, with which the epoch starts after `end`. A large
@@ -62,10 +62,12 @@ class LogWriter {
 
   // For OperatorTask and ResetDemoter. Those that take `epoch` do nothing, and return false or nothing, if it
   // is not open. Calls function(executor, group time), which may log inputs. The rows stay the primary's
-  // meanwhile. With needs_cleanup, the group clock then runs for a few seconds even if the traffic is cut
-  // off. Between submit_policy() and finish_policy() it calls nothing, since no writer may run.
-  bool run_operator_inputs(Epoch epoch, const std::function<void(nat::Executor&, GroupTimeMs)>& function,
-                           bool needs_cleanup = true);
+  // meanwhile. The group clock then runs for a few seconds even if the traffic is cut off. Between
+  // submit_policy() and finish_policy() it calls nothing, since no writer may run.
+  bool run_operator_inputs(Epoch epoch, const std::function<void(nat::Executor&, GroupTimeMs)>& function);
+  // The same as a burst of the WorkerGate, so it also calls nothing during a WorkerPause. The epoch can end
+  // meanwhile, and the undo then waits for it. It does not affect the group clock.
+  bool run_scan_inputs(Epoch epoch, const std::function<void(nat::Executor&, GroupTimeMs)>& function);
   // Adds `rules` to later snapshots. Returns the last cut, which lacks them: their records must follow it.
   std::optional<BatchIndex> stage_rules(Epoch epoch, const nat::StagedRules& rules);
   // Has `policy batch` appended after the pending records. No writer may run until finish_policy(). Throws
@@ -107,8 +109,10 @@ class LogWriter {
   bool append_batch(MonotonicNs now_ns, bool is_probing = false);
   // Needs operator_mutex_, except for PolicyBatch::starts_epoch. Does nothing unless has_appended_policy().
   void install_appended_policy();
-  // Calls function() under operator_mutex_ if `epoch` is open, and returns whether it was.
+  // Calls function() under inputs_mutex_ and operator_mutex_ if `epoch` is open, and returns whether it was.
   bool run_in_epoch(Epoch epoch, const std::function<void()>& function);
+  // Needs inputs_mutex_.
+  void call_with_executor(const std::function<void(nat::Executor&, GroupTimeMs)>& function);
 
   nat::NatState& rows_;
   log::Sequencer& sequencer_ GUARDED_BY(seal_mutex_);
@@ -137,17 +141,19 @@ class LogWriter {
   WatchedMutex history_mutex_;                       // Held only for a copy.
   log::History history_ GUARDED_BY(history_mutex_);  // Of epoch_.
 
+  std::mutex inputs_mutex_;  // Comes before the next two. The link task never locks it.
   // The link task only tries to lock these two, so whoever unlocks one wakes it. operator_mutex_ comes first.
   std::mutex operator_mutex_;
   std::mutex seal_mutex_;
-  nat::Executor operator_executor_ GUARDED_BY(operator_mutex_);
+  nat::Executor operator_executor_ GUARDED_BY(inputs_mutex_);
   std::optional<PolicyBatch> first_policy_batch_
       GUARDED_BY(seal_mutex_);  // From prepare_epoch() to begin_epoch().
   std::optional<PolicyBatch> policy_batch_ GUARDED_BY(seal_mutex_);
   Relaxed<std::size_t> pending_policy_bytes_;  // Of either of those two. Written under seal_mutex_.
   AppendedPolicy appended_policy_;  // The link task's while the next is false, and otherwise the installer's.
   std::atomic<bool> has_appended_policy_{false};
-  bool has_submitted_policy_ GUARDED_BY(operator_mutex_) = false;
+  // Written under operator_mutex_, and set only under inputs_mutex_ too.
+  std::atomic<bool> has_submitted_policy_{false};
   bool has_begun_epoch_ GUARDED_BY(seal_mutex_) = false;
   BatchIndex requested_cut_ GUARDED_BY(seal_mutex_) = 0;
   recovery::StatePosition end_ GUARDED_BY(seal_mutex_);

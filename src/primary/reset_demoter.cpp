@@ -9,7 +9,7 @@
 namespace ftnat::primary {
 namespace {
 
-// About 100 us, for which the end of the epoch waits.
+// About 100 us, for which a WorkerPause waits.
 constexpr std::uint32_t kScannedSlotsPerStep = 8192;
 // Leaves the CPU and the operator's stream to others. 20 million slots take half a second.
 constexpr MonotonicNs kScanStepIntervalNs = 200 * kMicrosecondNs;
@@ -172,8 +172,7 @@ MonotonicNs ResetDemoter::step(MonotonicNs now_ns) {
     scan.end_slot = std::exchange(scan.wrap_slot, 0);
     is_finished = scan.end_slot == 0;
   };
-  if (writer_.run_operator_inputs(scan.epoch, scan_slots, /*needs_cleanup=*/false) && !is_finished)
-    return now_ns + kScanStepIntervalNs;
+  if (writer_.run_scan_inputs(scan.epoch, scan_slots) && !is_finished) return now_ns + kScanStepIntervalNs;
   scan_.reset();
   return now_ns + kMaxStepIntervalNs;
 }

@@ -26,7 +26,7 @@ class ResetDemoter final : public Task {
   void request_scan(BatchIndex first_batch, std::span<const group::FailureWindow> windows);
   // Scans a part of the table.
   MonotonicNs step(MonotonicNs now_ns) override;
-  // For any thread. A stalled scan demotes nothing, and may hold the lock that the end of an epoch needs.
+  // For any thread. A stalled scan demotes nothing, and may hold the lock that the operator's tasks need.
   [[nodiscard]] const Counter& get_step_counter() const { return step_count_; }
 
  private:

@@ -473,8 +473,8 @@ TEST(OperatorTaskTest, NoOtherTaskLogsInputsUntilAPolicyIsInstalled) {
   Primary node;
   int call_count = 0;
   const auto run_inputs = [&] {
-    return node.writer.run_operator_inputs(node.writer.get_epoch(),
-                                           [&](nat::Executor&, GroupTimeMs) { ++call_count; });
+    return node.writer.run_scan_inputs(node.writer.get_epoch(),
+                                       [&](nat::Executor&, GroupTimeMs) { ++call_count; });
   };
   auto result = node.operator_task.change_settings(create_nat64_settings(1));
   run_until_policy_batch(node);
@@ -483,6 +483,18 @@ TEST(OperatorTaskTest, NoOtherTaskLogsInputsUntilAPolicyIsInstalled) {
   EXPECT_EQ(node.run_request(std::move(result)), "");
   EXPECT_TRUE(run_inputs());
   EXPECT_EQ(call_count, 1);
+}
+
+TEST(OperatorTaskTest, AnEpochEndsDuringAScanAndTheUndoWaitsForIt) {
+  Primary node;
+  const auto step_replay = [&] { node.follower.replay.step(node.clock.get_monotonic_ns()); };
+  EXPECT_FALSE(node.writer.run_scan_inputs(node.writer.get_epoch(), [&](nat::Executor&, GroupTimeMs) {
+    EXPECT_TRUE(node.writer.stop());
+    step_replay();
+    EXPECT_TRUE(node.follower.state.has_lost_tail());
+  }));
+  step_replay();
+  EXPECT_FALSE(node.follower.state.has_lost_tail());
 }
 
 TEST(OperatorTaskTest, ADemotionInstallsAnAppendedPolicy) {

@@ -31,6 +31,29 @@ TEST_F(LatentStallTest, APrimaryThatCannotRunCommandsHandsOver) {
   wait_for_protection(world_);
 }
 
+// Each attempt stalls the scan at another point, until it is within its burst.
+TEST_F(LatentStallTest, APrimaryWhoseResetScanStallsInItsBurstHandsOverWithoutAnElection) {
+  start_group({.log_bytes = 4 << 20});
+  constexpr MonotonicNs kStallNs = 2 * kSecondNs;
+  for (int attempt = 0; attempt < 50; ++attempt) {
+    Process& stalled = *world_.find_primary();
+    node::NodeComponents& components = stalled.get_components();
+    stalled.stall_tasks_at_any_step("reset-scan", kStallNs);
+    for (int count = 0; count < 50; ++count) {
+      components.reset_demoter.request_scan(1, {});
+      world_.scheduler.run_for(kMillisecondNs);
+    }
+    const log::RunningBursts bursts(components.state.worker_gate);
+    run_rounds(1);
+    const bool is_in_burst = !bursts.have_ended();
+    EXPECT_LE(measure_commit_delay(world_, kStallNs), 4 * kMillisecondNs);
+    EXPECT_NE(world_.find_primary(), &stalled);
+    wait_for_protection(world_);
+    if (is_in_burst) return;
+  }
+  ADD_FAILURE() << "no scan has stalled within its burst";
+}
+
 // Each fetch stalls the streams at another point, until one of them has claimed a range of slots.
 TEST_F(LatentStallTest, APrimaryWhoseStreamStallsInItsScanHandsOverAndTheFetchEnds) {
   start_group({.log_bytes = 4 << 20, .extra_stream_count = 2});

@@ -82,6 +82,12 @@ class SingleFaults {
           scheduler_.draw_percent(30) ? 0 : kLongStallNs / 4,
           [&process = get_process(), name] { process.stall_tasks(name, kLongStallNs * 3 / 4); });
     }
+    // An idle `reset-scan` thread would never stall within a scan.
+    for (int count = 0; count < 50 && name == "reset-scan" && role == StalledRole::kPrimary; ++count) {
+      scheduler_.schedule(count * kMillisecondNs, [&process = get_process()] {
+        process.get_components().reset_demoter.request_scan(1, {});
+      });
+    }
     Allowance allowance = allow_for_stalled_task(name, true);
     if (role != StalledRole::kPrimary) {
       scheduler_.run_for(scheduler_.draw_between(0, 4 * kRoundNs));
@@ -94,8 +100,16 @@ class SingleFaults {
     scheduler_.run_for(duration_ns_ / 2);
     if (name.starts_with("worker") && world_.find_primary() == &get_process())
       throw Violation("P5: a node with a stalled worker stays the primary");
-    scheduler_.run_for(duration_ns_ / 2 + 2 * kRoundNs);
+    const bool is_scan_stalled = run_and_detect_stalled_burst(duration_ns_ / 2) && name == "reset-scan";
+    scheduler_.run_for(2 * kRoundNs);
     world_.handle_transition = [](NodeIndex) {};
+    if (is_scan_stalled) {
+      world_.trace("the scan was stalled within its burst");
+      // The former primary can neither undo nor replay while that thread may write a row, so its own packets
+      // fare like those of a replica with a stalled worker. The other nodes' bound stays.
+      allowance.steering_ns = allow_outage(false).steering_ns;
+      allowance.allows_loss = allowance.allows_fetch = true;
+    }
     return add_blocked_log(name, allowance);
   }
 
@@ -127,6 +141,19 @@ class SingleFaults {
  private:
   [[nodiscard]] Process& get_process() const { return *world_.machines[node_].process; }
   NodeIndex draw_peer(NodeIndex node) { return (node + 1 + scheduler_.draw_below(2)) % kGroupSize; }
+
+  // Runs for duration_ns. Returns whether a burst of the faulty node's WorkerGate has outlasted a round.
+  bool run_and_detect_stalled_burst(MonotonicNs duration_ns) {
+    bool is_stalled = false;
+    for (; duration_ns >= kRoundNs; duration_ns -= kRoundNs) {
+      const std::shared_ptr<Process> process = world_.machines[node_].process;
+      const log::RunningBursts bursts(process->get_components().state.worker_gate);
+      scheduler_.run_for(kRoundNs);
+      is_stalled |= !bursts.have_ended();
+    }
+    scheduler_.run_for(duration_ns);
+    return is_stalled;
+  }
 
   [[nodiscard]] bool has_node_with(Health health) const {
     return std::ranges::any_of(world_.machines, [&](const Machine& machine) {
