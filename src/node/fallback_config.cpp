@@ -153,6 +153,11 @@ void FallbackConfig::watch_node(const admin::NodeControl& node, const group::Mem
   // After a reload for a replaced peer, the group is not protected until that peer has joined.
   if (status.is_protected || (is_accepted && !have_same_addresses(nodes, current_.nodes)))
     return save_copy(std::move(nodes));
+  // The absent peer may refuse this configuration, so it replaces no other copy.
+  if (is_accepted) {
+    load_copy();
+    if (!other_) return save_copy(std::move(nodes));
+  }
   if (!refusal || !refusal_start_ns_) refusal_start_ns_ = get_monotonic_ns();
   if (!refusal || get_monotonic_ns() - *refusal_start_ns_ < kRefusalTimeoutNs) return;
   refusal_start_ns_.reset();

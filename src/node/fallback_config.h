@@ -1,9 +1,9 @@
 // Lets a crashed node rejoin although its file has a change that waits for a planned stop, or a mistake.
 //
-// Once a node is protected, and after each reload of a peer's address, it saves the configuration that it
-// runs with in its data directory, and a clean stop removes that copy. So a copy exists after a crash. The
-// file always comes first. If the node cannot start with it, or the peers or the gateway refuse it, the node
-// alternates between the copy and the file.
+// Once a node is protected, or has joined a degraded group without a copy, and after each reload of a peer's
+// address, it saves the configuration that it runs with in its data directory, and a clean stop removes that
+// copy. So a copy exists after a crash. The file always comes first. If the node cannot start with it, or the
+// peers or the gateway refuse it, the node alternates between the copy and the file.
 #pragma once
 
 #include <future>

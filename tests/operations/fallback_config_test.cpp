@@ -41,5 +41,19 @@ TEST_F(OperationsFallback, ACrashedNodeRejoinsWhateverWaitsInItsFile) {
   start_node(1);
 }
 
+TEST_F(OperationsFallback, ANodeThatStartedInADegradedGroupHasACopyToo) {
+  start_group();
+  for (const NodeIndex index : {2, 1}) {
+    nodes_[index]->send_signal(SIGTERM);
+    ASSERT_EQ(nodes_[index]->wait_for_exit(60'000), 0);
+  }
+  const std::filesystem::path copy_path = config_.nodes[1].data_directory / "running.toml";
+  ASSERT_TRUE(wait_until([&] { return !exists(copy_path); }));
+  start_node(1);
+  ASSERT_TRUE(wait_until([&] { return exists(copy_path); }));
+  start_node(2);
+  wait_until_protected();
+}
+
 }  // namespace
 }  // namespace ftnat
