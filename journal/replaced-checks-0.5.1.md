@@ -93,3 +93,5 @@ A model that had not made those changes wrote these. The existing cases keep the
 | `directory_owner_test` | The old last case showed that two intact states know the ports beside a copy, not that a copy is intact. `VerifiedStatesTest` has that, and the two cases with two nodes |
 | `deterministic_test` | `ARecoveryWithUnknownPortsQuarantinesAtMostAQuarter...` counts the withheld ports, and fills the quota. The old count of 24 mappings in the block required the lower half, where an unknown port is likely: [a bug](bugs/deterministic-pool-binds-port-twice.md) |
 | `random_primary.h` | It skips a policy only for the message of a quarantined port |
+| `known_bugs/slow_disks_bind_port_twice` | It is a harness error unless a connection was lost, new ones opened afterwards, and with `--full-address` the address refused one |
+| `promise/checks.py` | Not changed. Its 0.7 s is the value of 0.5.0, and the checker has the documented rule, the longer of that and 1.75 s. The old check kept a block for the whole recovery quarantine, which level 1 ends on purpose. No run on real processes has a `port_block_quarantine` above 1.75 s, so that half of the rule still has only its unit test |
