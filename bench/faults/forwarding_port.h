@@ -26,6 +26,9 @@ class ForwardingQueue : public port::PortQueue {
   void wake() override { queue_.wake(); }
   [[nodiscard]] double measure_backlog() const override { return queue_.measure_backlog(); }
   [[nodiscard]] std::size_t get_buffer_count() const override { return queue_.get_buffer_count(); }
+  [[nodiscard]] std::size_t get_error_buffer_count() const override {
+    return queue_.get_error_buffer_count();
+  }
 
  private:
   port::PortQueue& queue_;

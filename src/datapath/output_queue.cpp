@@ -12,6 +12,24 @@ OutputQueue::OutputQueue(port::PortQueue& port, PacketCounters& counters, Worker
   translated_.frames.reserve(port.get_buffer_count());
   counts_.reserve(port.get_buffer_count());
   discarded_.reserve(port.get_buffer_count());
+  error_buffers_.reserve(error_buffer_count_);
+}
+
+std::optional<Frame> OutputQueue::allocate_beyond_reserve() {
+  while (true) {
+    const std::optional<Frame> frame = port_.allocate();
+    if (!frame || error_buffers_.size() == error_buffer_count_) return frame;
+    error_buffers_.push_back(*frame);
+  }
+}
+
+std::optional<Frame> OutputQueue::allocate_error(std::uint32_t received_handle) {
+  std::optional<Frame> frame = port_.allocate();
+  if (frame || error_buffers_.empty()) return frame;
+  frame = error_buffers_.back();
+  error_buffers_.pop_back();
+  port_.inherit_path(*frame, received_handle);  // The path that it was allocated with may have failed since.
+  return frame;
 }
 
 void OutputQueue::emit_frames(std::span<const Frame> frames, const Translation* translations) {

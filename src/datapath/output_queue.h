@@ -50,15 +50,16 @@ class OutputQueue final : public nat::FrameSink {
     counters_.drops[static_cast<std::size_t>(reason)].add();
   }
   std::optional<Frame> allocate() override {
-    return reserved_buffer_ ? std::exchange(reserved_buffer_, std::nullopt) : port_.allocate();
+    return reserved_buffer_ ? std::exchange(reserved_buffer_, std::nullopt) : allocate_beyond_reserve();
   }
   // Returns whether the next allocate() succeeds, which must follow in this burst.
   bool reserve_buffer() { return (reserved_buffer_ = allocate()).has_value(); }
   std::optional<Frame> allocate_copy(std::uint32_t received_handle) override {
-    std::optional<Frame> frame = port_.allocate();
+    std::optional<Frame> frame = allocate_beyond_reserve();
     if (frame) port_.inherit_path(*frame, received_handle);
     return frame;
   }
+  std::optional<Frame> allocate_error(std::uint32_t received_handle) override;
 
   // Precedes the emit() of a frame that arrived at arrival_ns.
   void record_arrival(MonotonicNs arrival_ns) override { translated_.record_arrival(arrival_ns); }
@@ -132,6 +133,8 @@ class OutputQueue final : public nat::FrameSink {
     RequestSequence sequence;
   };
 
+  // Fills error_buffers_ first, so that frames which wait for buffers never take the last ones.
+  std::optional<Frame> allocate_beyond_reserve();
   void drop_translated(Frame frame, packet::DropReason reason);
   void expire_old_frames(FrameGroup& group, MonotonicNs min_arrival_ns);
   void expire_group(FrameGroup& group, const FramePredicate& is_expired, packet::DropReason reason);
@@ -151,6 +154,8 @@ class OutputQueue final : public nat::FrameSink {
   FrameGroup& ready_ = waits_for_counts_ ? answered_ : translated_;
   std::vector<Frame> discarded_;
   std::optional<Frame> reserved_buffer_;
+  const std::size_t error_buffer_count_ = port_.get_error_buffer_count();
+  std::vector<Frame> error_buffers_;
 };
 
 }  // namespace ftnat::datapath

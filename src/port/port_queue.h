@@ -12,6 +12,9 @@ namespace ftnat::port {
 // a worker that is paused between its check and its transmit cannot emit arbitrarily late.
 enum class FenceToken : std::uint64_t {};
 
+// get_error_buffer_count() of a queue with at least four times as many buffers for allocate().
+constexpr std::size_t kErrorBufferCount = 32;
+
 // One worker's queue, for both sides. Only that worker calls it, but for wake(). The worker owns a frame from
 // receive() or allocate() until it passes the frame to transmit() or release(), in any order. A worker holds
 // at most half of get_buffer_count() frames for output commit.
@@ -44,6 +47,8 @@ class PortQueue {
   // not fill its span, this is cheap, and 0 only if it left nothing that had arrived before it.
   [[nodiscard]] virtual double measure_backlog() const = 0;
   [[nodiscard]] virtual std::size_t get_buffer_count() const = 0;
+  // How many buffers from allocate() a worker may keep for ICMP errors and RSTs.
+  [[nodiscard]] virtual std::size_t get_error_buffer_count() const { return 0; }
   // Any thread. Frames that transmit() accepted, and that were then dropped for lack of a next hop.
   [[nodiscard]] virtual std::uint64_t get_unresolved_frame_count() const { return 0; }
   // Any thread. Frames that the kernel dropped because receive() did not keep up.

@@ -1,4 +1,4 @@
-// One worker on a ring port with several links, each of which has an order of its own.
+// One worker on a ring port, which has few buffers of its own, and several links with an order each.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -8,6 +8,7 @@
 #include "tests/base/manual_clock.h"
 #include "tests/datapath/worker_node.h"
 #include "tests/packet/packet_builder.h"
+#include "tests/packet/pcp_builder.h"
 #include "tests/port/heartbeats.h"
 
 namespace ftnat::datapath {
@@ -23,7 +24,8 @@ class RingOrderTest : public testing::Test {
     const auto policy = nat::derive_policy(state_,
                                            {.inside_prefixes = {{kClient.address, 24}},
                                             .external_prefixes = {{{0xCB007100}, 30}},
-                                            .outside_mtu = 1000},
+                                            .outside_mtu = 1000,
+                                            .pcp = true},
                                            {});
     sequencer_.open_batch(1);
     nat::append_policy(state_, sequencer_, log_, header_, policy, nat::encode_policy(policy->get_data()));
@@ -36,6 +38,11 @@ class RingOrderTest : public testing::Test {
     node_.run_until_idle();
   }
 
+  // A worker that waits for buffers polls, and so is never idle.
+  void run_worker() {
+    for (int step = 0; step < 1000 && node_.run_step(); ++step) {
+    }
+  }
   void send_packet(const test::PacketSpec& spec) {
     const auto bytes = test::build_frame(spec);
     port::OfferedFrame offered{{.length = static_cast<std::uint16_t>(bytes.size()), .side = Side::kInside}};
@@ -44,13 +51,13 @@ class RingOrderTest : public testing::Test {
     std::ranges::copy(bytes, offered.frame.data);
     link_.send({&offered, 1});
     ++clock_.now_ns;
-    node_.run_until_idle();
+    run_worker();
   }
   void commit_batch() {
     ASSERT_TRUE(sequencer_.seal_batch(header_, log_));
     node_.commit_batches(log_.get_last_batch());
     node_.renew_lease();
-    node_.run_until_idle();
+    run_worker();
   }
 
   const std::filesystem::path path_ = fmt::format("/dev/shm/ftnat-ring-order-test-{}", getpid());
@@ -83,6 +90,65 @@ TEST_F(RingOrderTest, FragmentsLeaveByTheLinkOfTheirPacket) {
     send_packet({.source = kClient, .destination = kServer, .payload = test::ByteVector(1200)});
   commit_batch();
   EXPECT_EQ(link_.receive().size(), 2 * kPacketCount);
+}
+
+// The link receives nothing during a flood, so no buffer returns.
+class RingBufferShortage : public RingOrderTest {
+ protected:
+  static constexpr Endpoint kOtherClient{{kClient.address.value + 1}, 1000};
+  static constexpr std::uint16_t kFloodCount = 200;
+
+  RingBufferShortage() {
+    send_packet({.source = kOtherClient, .destination = kServer});
+    commit_batch();
+    EXPECT_EQ(link_.receive().size(), 1U);
+  }
+
+  void send_oversized_packets(std::size_t count) {
+    for (; count > 0; --count) {
+      send_packet({.source = kOtherClient,
+                   .destination = kServer,
+                   .dont_fragment = true,
+                   .payload = test::ByteVector(1200)});
+    }
+  }
+  std::size_t count_icmp_errors() {
+    constexpr std::size_t kProtocolOffset = packet::kEthernetHeaderBytes + 9;
+    std::size_t count = 0;
+    for (std::size_t index = 0; index < 4; ++index) {
+      for (std::span<const port::EmittedFrame> frames;
+           !(frames = network_.get_link(index).receive()).empty();) {
+        count += std::ranges::count_if(frames, [](const port::EmittedFrame& emitted) {
+          return emitted.frame.data[kProtocolOffset] == static_cast<std::uint8_t>(packet::Protocol::kIcmp);
+        });
+      }
+    }
+    return count;
+  }
+  [[nodiscard]] std::uint64_t count_buffer_drops() const {
+    return node_.worker.get_counters().drops[static_cast<std::size_t>(packet::DropReason::kNoBuffer)].get();
+  }
+  void check_errors_use_the_reserve() {
+    commit_batch();
+    send_oversized_packets(port::kErrorBufferCount);
+    EXPECT_EQ(count_buffer_drops(), 0U);
+    send_oversized_packets(3);
+    EXPECT_EQ(count_buffer_drops(), 3U);
+    EXPECT_EQ(count_icmp_errors(), port::kErrorBufferCount);
+  }
+};
+
+TEST_F(RingBufferShortage, PcpResponsesLeaveBuffersForIcmpErrors) {
+  for (std::uint16_t index = 0; index < kFloodCount; ++index)
+    send_packet(
+        test::make_pcp_request({.inside = {kClient.address, static_cast<std::uint16_t>(2000 + index)}}));
+  check_errors_use_the_reserve();
+}
+
+TEST_F(RingBufferShortage, FragmentsLeaveBuffersForIcmpErrors) {
+  for (std::uint16_t index = 0; index < kFloodCount; ++index)
+    send_packet({.source = kClient, .destination = kServer, .payload = test::ByteVector(1200)});
+  check_errors_use_the_reserve();
 }
 
 }  // namespace

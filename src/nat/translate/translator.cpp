@@ -429,10 +429,10 @@ void Translator::notify_sender(const Frame& frame, const packet::Packet& packet,
   if (!packet::may_cause_reset(frame, packet) ||
       !icmp_limiter_.try_acquire_reset(is_outbound ? key.local_address : key.remote_address, now))
     return;
-  if (std::optional<Frame> reply = sink_.allocate()) {
-    packet::build_reset(frame, packet, *reply);
-    sink_.emit(*reply);
-  }
+  std::optional<Frame> reply = sink_.allocate_error(frame.handle);
+  if (!reply) return sink_.count_drop(packet::DropReason::kNoBuffer);
+  packet::build_reset(frame, packet, *reply);
+  sink_.emit(*reply);
 }
 
 void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packet, const Route& route,
@@ -461,8 +461,8 @@ void Translator::send_icmp_error(const Frame& frame, const packet::Packet& packe
   const Ipv4Address sender = is_outbound ? key.local_address : key.remote_address;
   if (!packet::may_cause_icmp_error(frame, packet) || !icmp_limiter_.try_acquire(message, sender, now))
     return;
-  std::optional<Frame> reply = sink_.allocate();
-  if (!reply) return;
+  std::optional<Frame> reply = sink_.allocate_error(frame.handle);
+  if (!reply) return sink_.count_drop(packet::DropReason::kNoBuffer);
   const Policy& policy = state_.get_policy();
   const bool is_addressed_to_pool = !is_outbound && policy.is_external(key.local_address);
   const Ipv4Address source =

@@ -30,12 +30,15 @@ class FrameSink {
   }
   // The packet lives on in the fragment cache or in its fragments, or it has been answered.
   virtual void discard(Frame frame) = 0;
-  // A packet that had been discarded is lost.
+  // A packet that had been discarded is lost, or an error cannot be sent.
   virtual void count_drop(packet::DropReason reason) = 0;
   // A buffer with `length` set to its capacity, at least kMinFrameCapacity. Empty if none is free.
   virtual std::optional<Frame> allocate() = 0;
   // The same, for a frame that replaces the received one with received_handle, in the order of its flow.
   virtual std::optional<Frame> allocate_copy(std::uint32_t /*received_handle*/) { return allocate(); }
+  // The same, for an ICMP error or a RST in reply to the frame with received_handle. Those cannot wait, so
+  // they may have buffers that the other two functions leave.
+  virtual std::optional<Frame> allocate_error(std::uint32_t /*received_handle*/) { return allocate(); }
   // For a sink that limits the age of frames: a packet that waits for a buffer keeps its time of arrival.
   [[nodiscard]] virtual MonotonicNs get_arrival_ns() const { return 0; }
   virtual void record_arrival(MonotonicNs /*arrival_ns*/) {}

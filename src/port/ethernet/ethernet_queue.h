@@ -34,6 +34,7 @@ class EthernetQueue final : public PortQueue {
   void wake() override { device_->wake(); }
   [[nodiscard]] double measure_backlog() const override { return device_->measure_backlog(); }
   [[nodiscard]] std::size_t get_buffer_count() const override { return device_->get_buffer_count(); }
+  [[nodiscard]] std::size_t get_error_buffer_count() const override { return kErrorBufferCount; }
   [[nodiscard]] std::uint64_t get_unresolved_frame_count() const override {
     return unresolved_frame_count_.get();
   }

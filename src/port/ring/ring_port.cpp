@@ -119,6 +119,10 @@ class alignas(2 * kCacheLineBytes) RingQueue final : public PortQueue {
     return layout_.buffer_count / layout_.queue_count;
   }
 
+  [[nodiscard]] std::size_t get_error_buffer_count() const override {
+    return std::min<std::size_t>(kErrorBufferCount, layout_.node_buffer_count / 4);
+  }
+
  private:
   struct Channel {
     RingChannel shared{};

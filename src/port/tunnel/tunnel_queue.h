@@ -112,6 +112,7 @@ class TunnelQueue final : public PortQueue {
   void wake() override { waker_.wake(); }
   [[nodiscard]] double measure_backlog() const override;
   [[nodiscard]] std::size_t get_buffer_count() const override { return kBufferCount; }
+  [[nodiscard]] std::size_t get_error_buffer_count() const override { return kErrorBufferCount; }
   // A dropped datagram counts as one frame.
   [[nodiscard]] std::uint64_t count_overflow_frames() const override;
 
