@@ -128,8 +128,7 @@ MonotonicNs ResetDemoter::step_census(MonotonicNs now_ns) {
     census.is_counted = census.is_counted || count_pins(census, executor.get_state(), now_ms);
     is_finished = census.is_counted && end_excess_pins(census, executor, now_ms);
   };
-  if (!writer_.run_operator_inputs(epoch, advance_census, /*needs_cleanup=*/false))
-    return now_ns + kMaxStepIntervalNs;
+  if (!writer_.run_scan_inputs(epoch, advance_census)) return now_ns + kMaxStepIntervalNs;
   if (!is_finished) return now_ns + kScanStepIntervalNs;
   last_census_ns_ = now_ns;
   next_census_ns_ =
