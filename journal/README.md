@@ -106,6 +106,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What delays a sync of the log](disk-under-load.md)
 - [Replicas keep their rows after a power loss](log-tail-after-recovery.md)
 - [A margin of reserved ports](reservation-margin.md)
+- [Implicit reservations](implicit-reservations.md)
 - [The pace of the reserver](pace-of-the-reserver.md)
 - [Replay's speed](replay-speed.md)
 - [Refusals in a storm](storm-refusals.md)

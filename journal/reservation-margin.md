@@ -100,8 +100,7 @@ Waits from `DiskWaits.DISABLED_PrintsTheWaitsAndTheBlocks`, with syncs of 5 ms a
 
 The last two columns are from one build with a temporary switch, which kept the sweeper's delay of releases. That delay is removed too.
 
-What is left to try is the second of the [first options](#options): a freed port stays reserved without a gap in the log, so it needs neither a sync nor a block.
-It changes what a recovery must quarantine.
+[Implicit reservations](implicit-reservations.md) later removed most of the waits at the reference load. That page also shows why a freed port cannot stay reserved.
 
 ## A new IPv6 subscriber
 

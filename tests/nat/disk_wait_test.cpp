@@ -76,6 +76,21 @@ class DiskWaits : public PoolTest {
     start_load(std::move(load));
   }
 
+  // What implicit reservations add to the ports that a recovery would quarantine.
+  double compute_implicit_percent() {
+    const PortPool& pool = get_pool();
+    double implicit_count = 0;
+    double other_count = 0;
+    for (std::uint32_t block = 0; block < pool.get_block_count(); ++block) {
+      if (pool.get_owner(block) == kNoIndex) continue;
+      const std::uint64_t set_bits =
+          nat_->get_state().load_reservations(pool.get_owner(block)).row.get_ports(block);
+      implicit_count += std::popcount(pool.get_implicitly_reserved_ports(block) & ~set_bits);
+      other_count += std::popcount(pool.get_bound_ports(block) | set_bits);
+    }
+    return 100 * implicit_count / other_count;
+  }
+
  private:
   void open_mapping(std::uint32_t subscriber, Result& result) {
     const std::uint16_t remote_port = random_() % 100 < load_.dns_percent ? 53 : 80;
@@ -178,14 +193,15 @@ TEST_F(DiskWaits, MappingsWithinOneSyncCauseNoLaterRefusal) {
 TEST_F(DiskWaits, DISABLED_PrintsTheWaitsAndTheBlocks) {
   const auto print_rows = [&](const std::string& name, std::uint32_t warm_up_s, std::uint32_t duration_s) {
     if (warm_up_s != 0) run_load(warm_up_s, 5);
-    for (const std::uint64_t sync_ms : {5, 200}) {
+    for (const std::uint64_t sync_ms : {5, 20, 200}) {
       const std::uint64_t old_bytes = nat_->get_executor().get_stream().get_appended_bytes();
       const Result result = run_load(duration_s, sync_ms);
-      fmt::print("| {} | {} | {} of {} | {} | {:.0f} | {:.0f} | {:.1f} |\n", name, sync_ms, result.wait_count,
-                 result.created_count, result.refusal_count, result.allocated_block_count,
+      fmt::print("| {} | {} | {} of {} | {} | {:.0f} | {:.0f} | {:.1f} | {:.1f}% |\n", name, sync_ms,
+                 result.wait_count, result.created_count, result.refusal_count, result.allocated_block_count,
                  result.spare_block_count,
                  static_cast<double>(nat_->get_executor().get_stream().get_appended_bytes() - old_bytes) /
-                     static_cast<double>(result.created_count));
+                     static_cast<double>(result.created_count),
+                 compute_implicit_percent());
     }
   };
   start_reference_load();

@@ -278,8 +278,14 @@ class PowerLossRun {
 
   void check_replicas() {
     const std::uint64_t digest = nat_->get_state().compute_digest();
-    for (const bool is_from_disk : {false, true})
-      EXPECT_EQ(restore_state(is_from_disk)->get_state().compute_digest(), digest);
+    for (const bool is_from_disk : {false, true}) {
+      const auto replica = restore_state(is_from_disk);
+      EXPECT_EQ(replica->get_state().compute_digest(), digest);
+      // A new primary takes the batches of implicit reservations from these.
+      const nat::PortPool& pool = nat_->get_state().pool;
+      for (std::uint32_t block = 0; block < pool.get_block_count(); ++block)
+        ASSERT_EQ(replica->get_state().pool.blocks.get_batch(block), pool.blocks.get_batch(block)) << block;
+    }
     SnapshotScanner scanner(nat_->get_state(), 0, {.position = nat_->get_log().get_position()});
     nat::NatState loaded(layout_, 1);
     SnapshotLoader(loaded).load_snapshot(scan_snapshot(scanner));

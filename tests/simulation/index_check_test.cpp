@@ -54,8 +54,9 @@ class IndexCheckTest : public MemberTest,
         state.mappings.add_reference(nat::get_mapping_key(row), {external.address, 1});
         return;
       case Corruption::kPort:
-        return state.pool.unlink_port(state.subscribers.get_derived(row.subscriber),
-                                      state.get_policy().find_block(external), row.protocol, external.port);
+        state.pool.unlink_port(state.subscribers.get_derived(row.subscriber),
+                               state.get_policy().find_block(external), row.protocol, external.port);
+        return;
       case Corruption::kPermission:
         state.permissions.remove_reference(
             nat::MappingKey::for_permission(state.get_policy().find_address_index(external.address).value(),

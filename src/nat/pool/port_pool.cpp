@@ -14,6 +14,12 @@ std::uint32_t count_words(std::uint32_t bit_count) { return (bit_count + kWordBi
 
 std::uint64_t get_bit(std::uint32_t index) { return std::uint64_t{1} << (index % kWordBits); }
 
+// The bound ports from which a group with port_count ports is nearly full. It is part of format level 1.
+// Smaller groups never are: after a recovery, a search for a port passes each stale block that was.
+int get_nearly_full_count(std::uint32_t port_count) {
+  return static_cast<int>(port_count < 32 ? port_count + 1 : port_count - port_count / 8);
+}
+
 // Those of that word of a bitmap whose index is at least first_index.
 std::uint64_t get_bits_from(std::uint32_t word, std::uint32_t first_index) {
   if (word != first_index / kWordBits) return word < first_index / kWordBits ? 0 : UINT64_MAX;
@@ -388,6 +394,13 @@ PortMasks PortPool::get_recorded_masks(const Policy& policy, std::uint32_t group
   return {details.short_end_tick > recovery_tick ? bits : tcp_bits, tcp_bits};
 }
 
+std::uint64_t PortPool::get_implicitly_reserved_ports(std::uint32_t group) const {
+  return policy_->get_data().format_level >= 1 &&
+                 std::popcount(get_bound_ports(group)) >= get_nearly_full_count(count_group_ports(group))
+             ? get_unbound_ports(group)
+             : 0;
+}
+
 std::uint64_t PortPool::get_unrecorded_ports(std::uint32_t group) const {
   return get_unbound_ports(group) &
          ~(group < get_quarantined_group_count() ? quarantined_ports.load(group).row.bits : 0);
@@ -635,7 +648,7 @@ void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
   forget_exhaustion(get_address_index(block));
 }
 
-[[gnu::flatten]] void PortPool::set_port_bound(SubscriberUsage& subscriber, std::uint32_t block,
+[[gnu::flatten]] bool PortPool::set_port_bound(SubscriberUsage& subscriber, std::uint32_t block,
                                                packet::Protocol protocol, std::uint16_t port, bool is_bound) {
   const std::uint32_t offset = port - get_first_port(block);
   Relaxed<std::uint64_t>& bitmap = get_bitmap(block)[offset / kWordBits];
@@ -649,6 +662,10 @@ void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
   if ((bitmap.get() & ~get_bit(offset)) == 0 ||
       (get_unrecorded_ports(get_first_group(block) + offset / kWordBits) & ~get_bit(offset)) == 0)
     set_flags(subscriber, block, compute_allocated_flags(block));
+  const int excess_count =
+      std::popcount(bitmap.get()) -
+      get_nearly_full_count(count_group_ports(get_first_group(block) + offset / kWordBits));
+  return is_bound ? excess_count == 0 : excess_count >= 0;
 }
 
 }  // namespace ftnat::nat

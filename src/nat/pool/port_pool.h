@@ -10,7 +10,9 @@
 // ports (port_reservations.h). Spare blocks fill an address up to its spare limit, nine tenths of its blocks.
 // Beyond that, each block that a mapping needs replaces one of them.
 //
-// A group is up to 64 adjacent ports of one block, and sets of ports are bitmaps of one group.
+// A group is up to 64 adjacent ports of one block, and sets of ports are bitmaps of one group. From format
+// level 1, the unbound ports of a nearly full group are *implicitly reserved*: a recovery quarantines them,
+// although no set has them (journal/implicit-reservations.md).
 //
 // The addresses of all of a policy's pools share these tables. An active address is one of a pool, and so is
 // neither removed nor excluded.
@@ -189,14 +191,13 @@ class PortPool : private BlockLayout {
                : large_bitmaps_[group].get();
   }
   [[nodiscard]] std::uint64_t get_unbound_ports(std::uint32_t group) const {
-    const Range& range = find_group_range(group);
-    const std::uint32_t offset =
-        range.groups_per_block == 1 ? 0 : (group - range.first_group) % range.groups_per_block;
-    const std::uint32_t port_count = std::min(range.block_size - offset * kGroupPortCount, kGroupPortCount);
-    return ~get_bound_ports(group) & UINT64_MAX >> (kGroupPortCount - port_count);
+    return ~get_bound_ports(group) & UINT64_MAX >> (kGroupPortCount - count_group_ports(group));
   }
-  // What a recovery has to quarantine of a group with those reserved ports.
-  [[nodiscard]] PortMasks get_used_masks(std::uint32_t group, std::uint64_t reserved_bits) const {
+  // All unbound ports of the group, or none.
+  [[nodiscard]] std::uint64_t get_implicitly_reserved_ports(std::uint32_t group) const;
+  // What a recovery has to quarantine of a group whose subscriber's sets have set_bits.
+  [[nodiscard]] PortMasks get_used_masks(std::uint32_t group, std::uint64_t set_bits) const {
+    const std::uint64_t reserved_bits = set_bits | get_implicitly_reserved_ports(group);
     return {get_bound_ports(group) | reserved_bits, tcp_bitmaps_[group].get() | reserved_bits};
   }
   [[nodiscard]] std::uint64_t get_tcp_ports(std::uint32_t group) const { return tcp_bitmaps_[group].get(); }
@@ -221,15 +222,16 @@ class PortPool : private BlockLayout {
   void update_block(SubscriberUsage& subscriber, std::uint32_t block);  // After a change of its rows.
   void link_block(SubscriberUsage& subscriber, std::uint32_t block);
   void unlink_block(SubscriberUsage& subscriber, std::uint32_t block);
-  void link_port(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
+  // These two return whether the change can have reserved a port implicitly.
+  bool link_port(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
                  std::uint16_t port) {
     subscriber.port_count.add(protocol, 1);
-    set_port_bound(subscriber, block, protocol, port, true);
+    return set_port_bound(subscriber, block, protocol, port, true);
   }
-  void unlink_port(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
+  bool unlink_port(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
                    std::uint16_t port) {
     subscriber.port_count.add(protocol, -1);
-    set_port_bound(subscriber, block, protocol, port, false);
+    return set_port_bound(subscriber, block, protocol, port, false);
   }
 
   log::RowTable<AddressRow, AddressUsage> addresses;
@@ -276,6 +278,12 @@ class PortPool : private BlockLayout {
   [[nodiscard]] BlockBits* get_block_bits(std::uint32_t address_index) const {
     return &block_bits_[get_first_word(address_index)];
   }
+  [[nodiscard]] std::uint32_t count_group_ports(std::uint32_t group) const {
+    const Range& range = find_group_range(group);
+    const std::uint32_t offset =
+        range.groups_per_block == 1 ? 0 : (group - range.first_group) % range.groups_per_block;
+    return std::min(range.block_size - offset * kGroupPortCount, kGroupPortCount);
+  }
   void list_inherited_blocks();
   // The first free block between the two offsets for which predicate(block) is true, from an offset that
   // `hash` chooses. It tests at most max_test_count.
@@ -305,7 +313,7 @@ class PortPool : private BlockLayout {
   // allocated_block_count in ports, as PoolUsage sums it.
   [[nodiscard]] std::uint64_t round_port_count(std::uint32_t address_index, std::uint32_t block_count) const;
   void set_flags(SubscriberUsage& subscriber, std::uint32_t block, unsigned flags);
-  void set_port_bound(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
+  bool set_port_bound(SubscriberUsage& subscriber, std::uint32_t block, packet::Protocol protocol,
                       std::uint16_t port, bool is_bound);
   [[nodiscard]] std::uint32_t choose_candidate(PoolIndex pool, std::uint64_t hash, GroupTimeMs now,
                                                QuarantineScope scope) const;

@@ -133,6 +133,7 @@ class PortTransaction {
   [[nodiscard]] bool has_room_for_upper_block(std::uint32_t address_index) const;
   bool plan_upper_block(std::uint64_t hash, bool is_replay);
   [[nodiscard]] std::uint32_t find_last_needed_block() const;
+  [[nodiscard]] BatchIndex get_implicit_reservation_batch(std::uint32_t group) const;
   [[nodiscard]] std::uint32_t choose_address(std::uint64_t hash, bool is_replay, int attempt = 0) const;
   [[nodiscard]] std::optional<std::uint32_t> find_static_address() const;
   [[nodiscard]] bool may_abandon_blocks() const;

@@ -74,13 +74,23 @@ struct RowChanges {
 // that of changes.address_index and, on the primary, that of the connection.
 void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex batch, std::size_t writer);
 
-// Its part for ConnectionChange::kInsert.
+// Keeps the batch of a block's row from preceding that of any implicit reservation in it (port_pool.h).
+// `block` may be kNoIndex.
+[[gnu::always_inline]] inline void record_implicit_reservation(NatState& state, std::uint32_t block,
+                                                               BatchIndex batch, std::size_t writer) {
+  if (block == kNoIndex) return;
+  BlockRow row;
+  state.pool.blocks.load_locked(block, row);
+  state.pool.blocks.store(block, row, batch, writer);
+}
+
+// The part of apply_row_changes() for ConnectionChange::kInsert.
 [[gnu::always_inline]] inline void apply_connection_insertion(NatState& state, std::uint32_t slot,
                                                               const Connection& connection, BatchIndex batch,
                                                               std::size_t writer, bool is_replayed) {
   if (is_replayed) state.slots.record_change(writer, slot, /*is_used=*/true);
   state.connections.store(slot, connection, batch, writer);
-  state.link_connection(slot, connection);
+  record_implicit_reservation(state, state.link_connection(slot, connection), batch, writer);
   if (is_replayed) {
     state.expiries.mark_incomplete(slot);
   } else {
@@ -92,7 +102,7 @@ void apply_row_changes(NatState& state, const RowChanges& changes, BatchIndex ba
 [[gnu::always_inline]] inline void apply_connection_removal(NatState& state, std::uint32_t slot,
                                                             const Connection& connection, BatchIndex batch,
                                                             std::size_t writer, bool is_replayed) {
-  state.unlink_connection(slot, connection);
+  record_implicit_reservation(state, state.unlink_connection(slot, connection), batch, writer);
   state.connections.store(slot, {}, batch, writer);
   if (is_replayed) {
     state.slots.record_change(writer, slot, /*is_used=*/false);

@@ -281,7 +281,7 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
   subscriber_details.get_derived(connection.subscriber).untranslated_count += change;
 }
 
-[[gnu::flatten]] void NatState::link_connection_without_keys(const Connection& connection) {
+[[gnu::flatten]] std::uint32_t NatState::link_connection_without_keys(const Connection& connection) {
   SubscriberUsage& usage = subscribers.get_derived(connection.subscriber);
   const ConnectionLinks links = connection.get_links();
   const Endpoint external = connection.get_local_endpoint(Side::kOutside);
@@ -290,19 +290,25 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
     ++bindings.get_reference_count(get_host_slot(connection.get_local_endpoint(Side::kInside).address));
   if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, 1);
   if (connection.holds_remote_host()) count_shared_portless(connection, 1);
-  if (links.has_mapping && mappings.add_reference(get_mapping_key(connection), external) && links.binds_port)
-    pool.link_port(usage, policy_->find_block(external), connection.protocol, external.port);
+  std::uint32_t reserved_block = kNoIndex;
+  if (links.has_mapping && mappings.add_reference(get_mapping_key(connection), external) &&
+      links.binds_port) {
+    const std::uint32_t block = policy_->find_block(external);
+    if (pool.link_port(usage, block, connection.protocol, external.port)) reserved_block = block;
+  }
   update_flag_state({}, connection);
+  return reserved_block;
 }
 
-[[gnu::flatten]] void NatState::link_connection(std::uint32_t slot, const Connection& connection) {
-  link_connection_without_keys(connection);
-  if (!connection.get_links().has_flow_keys) return;
+[[gnu::flatten]] std::uint32_t NatState::link_connection(std::uint32_t slot, const Connection& connection) {
+  const std::uint32_t reserved_block = link_connection_without_keys(connection);
+  if (!connection.get_links().has_flow_keys) return reserved_block;
   flow_index.insert(flow_index.compute_hash(connection.get_key(Side::kInside)), slot);
   flow_index.insert(flow_index.compute_hash(connection.get_key(Side::kOutside)), slot);
+  return reserved_block;
 }
 
-[[gnu::flatten]] void NatState::unlink_connection(std::uint32_t slot, const Connection& connection) {
+[[gnu::flatten]] std::uint32_t NatState::unlink_connection(std::uint32_t slot, const Connection& connection) {
   const ConnectionLinks links = connection.get_links();
   if (links.has_flow_keys) {
     flow_index.erase(flow_index.compute_hash(connection.get_key(Side::kInside)), slot);
@@ -316,8 +322,10 @@ void NatState::count_exempt_connection(const Connection& connection, int change)
     --bindings.get_reference_count(get_host_slot(connection.get_local_endpoint(Side::kInside).address));
   if (connection.has_flag(Connection::kExempt)) count_exempt_connection(connection, -1);
   if (connection.holds_remote_host()) count_shared_portless(connection, -1);
-  if (links.has_mapping && mappings.remove_reference(get_mapping_key(connection)) && links.binds_port)
-    pool.unlink_port(usage, policy_->find_block(external), connection.protocol, external.port);
+  if (!links.has_mapping || !mappings.remove_reference(get_mapping_key(connection)) || !links.binds_port)
+    return kNoIndex;
+  const std::uint32_t block = policy_->find_block(external);
+  return pool.unlink_port(usage, block, connection.protocol, external.port) ? block : kNoIndex;
 }
 
 bool NatState::has_index_entries(const Policy& policy, std::uint32_t slot,

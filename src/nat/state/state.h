@@ -148,10 +148,11 @@ class NatState {
     return found;
   }
   // These keep the derived state in step with the connection rows, under the subscriber's lock.
-  void link_connection(std::uint32_t slot, const Connection& connection);
-  void unlink_connection(std::uint32_t slot, const Connection& connection);
+  // These two return the block in which they can have reserved a port implicitly, or kNoIndex.
+  std::uint32_t link_connection(std::uint32_t slot, const Connection& connection);
+  std::uint32_t unlink_connection(std::uint32_t slot, const Connection& connection);
   // The first, but it leaves the flow index to the caller. See StagedRow for the fields that it may read.
-  void link_connection_without_keys(const Connection& connection);
+  std::uint32_t link_connection_without_keys(const Connection& connection);
   // The lines that the first two need. Returns the connection's block, or kNoIndex.
   std::uint32_t add_link_prefetches(const Connection& connection, PrefetchList& list) const;
   // The part of those lines that belongs to the connection's mapping.
