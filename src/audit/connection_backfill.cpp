@@ -84,6 +84,22 @@ std::vector<std::uint8_t> read_record_chunk(const ConnectionStore& store, const 
   return {};
 }
 
+// The offset and the batches of the first damaged block of a file that should have `batches`, or else its
+// size.
+std::pair<std::uint64_t, std::optional<BatchRange>> find_damaged_block(const std::filesystem::path& path,
+                                                                       BatchRange batches) {
+  const ConnectionFileReader reader(path);
+  std::uint64_t intact_bytes = 0;
+  for (const auto& [offset, header] : reader.list_blocks()) {
+    ConnectionBlock block;
+    if (!reader.read_block(offset, header, block))
+      return {offset, BatchRange{batches.branch_id, batches.first, header.batches.last}};
+    intact_bytes += header.get_block_bytes();
+    batches.first = header.batches.last + 1;
+  }
+  return {intact_bytes, batches.first <= batches.last ? std::optional(batches) : std::nullopt};
+}
+
 BatchSet parse_batch_ranges(Bytes reply) {
   BatchSet batches;
   for (std::size_t offset = 0; offset + sizeof(BatchRange) <= reply.size(); offset += sizeof(BatchRange))
@@ -157,18 +173,22 @@ void ConnectionBackfill::copy_from_peer(NodeIndex peer) {
     if (reply.size() < sizeof(Segment)) throw std::runtime_error("the peer's reply is too short");
     const auto segment = load_unaligned<Segment>(reply.data());
     if (!BatchSet(segment.batches).contains(missing.get_last())) return;
-    if (!store_.has_space_for(segment.size_bytes)) {
+    if (!store_.has_space_for(segment.size_bytes, segment.start_ms)) {
       log_warning("there is no space for the peers' older connection records");
       store_.report_omitted_records(segment.record_count);
       peers_[peer].is_pending = false;
       return;
     }
-    if (segment.size_bytes != 0 && copy_segment(peer, segment)) copied_batches_.add_range(segment.batches);
-    remaining->remove_range(segment.batches);
+    BatchRange finished = segment.batches;
+    // The blocks after a damaged one are the next segment, unless that must begin before it again.
+    if (const auto damaged = segment.size_bytes == 0 ? std::nullopt : copy_segment(peer, segment);
+        damaged && !(*remaining & BatchSet(*damaged)).is_empty())
+      finished.last = damaged->last;
+    remaining->remove_range(finished);
   }
 }
 
-bool ConnectionBackfill::copy_segment(NodeIndex peer, const Segment& segment) {
+std::optional<BatchRange> ConnectionBackfill::copy_segment(NodeIndex peer, const Segment& segment) {
   const std::filesystem::path& directory = store_.get_directory();
   std::filesystem::create_directories(directory);
   const std::filesystem::path path = directory / kPartialCopyName;
@@ -178,7 +198,7 @@ bool ConnectionBackfill::copy_segment(NodeIndex peer, const Segment& segment) {
     const std::vector<std::uint8_t> chunk = send_request(peer, request);
     if (chunk.size() != std::min(request.segment.size_bytes, kRecordChunkBytes)) {
       std::filesystem::remove(path);
-      return false;
+      return segment.batches;
     }
     write_all(file, chunk, path);
     check_system_call(fdatasync(file.get()), "fdatasync");
@@ -188,10 +208,23 @@ bool ConnectionBackfill::copy_segment(NodeIndex peer, const Segment& segment) {
     const MonotonicNs pause_ns = std::min(get_monotonic_ns() - start_ns, kMaxChunkPauseNs);
     std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns.get_value()));
   }
-  std::filesystem::rename(path, directory / ConnectionFileName{segment.start_ms, segment.batches}.format());
+  const auto [intact_bytes, damaged] = find_damaged_block(path, segment.batches);
+  BatchRange batches = segment.batches;
+  if (damaged) {
+    log_error("a peer's connection records of batches {} to {} are damaged", damaged->first, damaged->last);
+    if (intact_bytes == 0) {
+      std::filesystem::remove(path);
+      return damaged;
+    }
+    std::filesystem::resize_file(path, intact_bytes);
+    check_system_call(fdatasync(file.get()), "fdatasync");
+    batches.last = damaged->first - 1;
+  }
+  std::filesystem::rename(path, directory / ConnectionFileName{segment.start_ms, batches}.format());
   check_system_call(fsync(open_file(directory, O_RDONLY | O_DIRECTORY).get()), "fsync");
-  store_.report_added_file(segment.size_bytes);
-  return true;
+  store_.report_added_file(intact_bytes);
+  copied_batches_.add_range(batches);
+  return damaged;
 }
 
 }  // namespace ftnat::audit

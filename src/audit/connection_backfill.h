@@ -49,8 +49,9 @@ class ConnectionBackfill {
   };
 
   std::vector<std::uint8_t> send_request(NodeIndex peer, const Request& request);
-  // Returns false if the peer cannot read it.
-  bool copy_segment(NodeIndex peer, const Segment& segment);
+  // Stores it up to its first damaged block, whose batches it returns. Those are all of its batches if the
+  // peer cannot read it.
+  std::optional<BatchRange> copy_segment(NodeIndex peer, const Segment& segment);
 
   ConnectionStore& store_;
   const ChannelFactory open_channel_;

@@ -238,6 +238,9 @@ std::vector<ConnectionFileName> list_connection_files(const std::filesystem::pat
   return names;
 }
 
+ConnectionFileReader::ConnectionFileReader(std::filesystem::path path)
+    : path_(std::move(path)), file_(open_file(path_, O_RDONLY)) {}
+
 ConnectionFileReader::ConnectionFileReader(const std::filesystem::path& directory,
                                            const ConnectionFileName& name)
     : path_(directory / name.format()) {

@@ -129,6 +129,7 @@ class ConnectionFileReader {
  public:
   // Finds an open file also if it has since been closed.
   ConnectionFileReader(const std::filesystem::path& directory, const ConnectionFileName& name);
+  explicit ConnectionFileReader(std::filesystem::path path);
 
   // Empty at the end of the file, and if the header is invalid or its block incomplete.
   [[nodiscard]] std::optional<ConnectionBlockHeader> read_header(std::uint64_t offset) const;

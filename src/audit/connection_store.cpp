@@ -315,11 +315,22 @@ void ConnectionStore::list_files() {
   has_listed_files_ = true;
 }
 
-bool ConnectionStore::has_space_for(std::uint64_t size_bytes) const {
+bool ConnectionStore::has_space_for(std::uint64_t size_bytes, WallTimeMs start_ms) const {
   const std::filesystem::space_info space = options_.read_disk_space(options_.directory.parent_path());
-  return size_bytes == 0 ||
-         (unlisted_bytes_ + statistics_.size_bytes.get() + size_bytes <= options_.max_bytes &&
-          get_kept_free_bytes(space) + size_bytes <= space.available);
+  const auto fits = [&](std::uint64_t kept_bytes, std::uint64_t removed_bytes) {
+    return kept_bytes + size_bytes <= options_.max_bytes &&
+           get_kept_free_bytes(space) + size_bytes <= space.available + removed_bytes;
+  };
+  if (size_bytes == 0 || fits(unlisted_bytes_ + statistics_.size_bytes.get(), 0)) return true;
+  std::uint64_t older_bytes = 0;
+  std::uint64_t newer_bytes = 0;
+  for (const ConnectionFileName& name : list_connection_files(options_.directory)) {
+    std::error_code error;  // The writer may have renamed or removed it.
+    const std::uint64_t file_bytes = std::filesystem::file_size(options_.directory / name.format(), error);
+    (name.start_ms < start_ms ? older_bytes : newer_bytes) += error ? 0 : file_bytes;
+  }
+  // The older files go only afterwards, and the log needs space meanwhile.
+  return fits(newer_bytes, older_bytes) && size_bytes <= space.available / 2;
 }
 
 // The records grow only into the space beyond the kept part. If other files take that part, the limit falls

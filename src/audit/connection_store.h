@@ -79,8 +79,9 @@ class ConnectionStore {
   [[nodiscard]] bool has_listed_files() const { return has_listed_files_; }
   // The next write_blocks() lists the directory again.
   void report_added_file(std::uint64_t size_bytes) { unlisted_bytes_ += size_bytes; }
-  // Whether the limits would keep every file if one of size_bytes were added. It alone waits for the disk.
-  [[nodiscard]] bool has_space_for(std::uint64_t size_bytes) const;
+  // Whether the limits would keep a further file, at the cost of only older ones. It alone waits for the
+  // disk.
+  [[nodiscard]] bool has_space_for(std::uint64_t size_bytes, WallTimeMs start_ms) const;
   // They were not added, for lack of that space.
   void report_omitted_records(std::uint64_t count) { statistics_.removed_early_count += count; }
   [[nodiscard]] BatchSet list_written_batches() const;

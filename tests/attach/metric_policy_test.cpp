@@ -216,6 +216,21 @@ TEST_F(MetricPolicyTest, AColdStandbyOutranksTheCrashedPrimaryOnceTheFenceIsOpen
   EXPECT_EQ(run_group(1000), (Metrics{10, 0, 5}));
 }
 
+// Their updates would delay those that open its fence.
+TEST_F(MetricPolicyTest, WithALargePoolTheSurvivorsKeepTheirMetricWhileAReturnedNodeStarts) {
+  prefix_count_ = 10'000;
+  run_group(1);
+  nodes_[2].is_running = false;
+  run_group(5000);
+  nodes_[2].is_running = true;
+  nodes_[2].health = Health::kWithdrawn;
+  EXPECT_EQ(run_group(2000), (Metrics{5, 5, 0}));
+  nodes_[2].health = Health::kHealthy;
+  for (int step = 0; step < 2090; ++step) ASSERT_EQ(run_group(1), (Metrics{5, 5, 40})) << step;
+  EXPECT_EQ(run_group(1000), (Metrics{5, 5, 10}));
+  EXPECT_EQ(run_group(1200), (Metrics{10, 10, 10}));
+}
+
 TEST_F(MetricPolicyTest, ALargePoolProlongsTheOutranking) {
   prefix_count_ = 10'000;
   run_group(1);

@@ -619,6 +619,28 @@ TEST_F(ConnectionRecordCopy, TheOtherPeerCoversADamagedFile) {
   EXPECT_EQ(summarize(look_up({"c"}, 2, 69)), std::pair(68UL, true));
 }
 
+TEST_F(ConnectionRecordCopy, ABlockWithADamagedRecordIsTakenFromTheOtherPeer) {
+  for (ConnectionStore* store : {&first_, &second_}) record_batches(*store, 1, 70);
+  const std::uint64_t block_bytes = std::filesystem::file_size(get_first_path("a")) / 10;
+  damage_byte(get_first_path("a"), 3 * block_bytes - 1);
+  damage_byte(get_first_path("b"), 8 * block_bytes - 1);
+  EXPECT_FALSE(copy_records(joined_, {&first_, &second_}));
+  EXPECT_EQ(summarize(look_up({"c"}, 2, 69)), std::pair(68UL, true));
+}
+
+TEST_F(ConnectionRecordCopy, AtAFullBudgetNewerRecordsDisplaceOlderOnes) {
+  for (const std::uint64_t first : {1, 71, 211}) record_skewed_file(first_, first, first + 69, 0);
+  for (const std::uint64_t first : {71, 141, 211}) record_skewed_file(second_, first, first + 69, 0);
+  ConnectionStoreOptions options = make_options("small");
+  options.max_bytes = first_.get_statistics().size_bytes.get();
+  ConnectionStore small(options);
+  EXPECT_FALSE(copy_records(small, {&first_, &second_}));
+  small.remove_old_files();
+  EXPECT_EQ(summarize(look_up({"small"}, 142, 209)), std::pair(68UL, true));
+  EXPECT_EQ(summarize(look_up({"small"}, 72, 139)), std::pair(68UL, true));
+  EXPECT_LE(small.get_statistics().size_bytes.get(), options.max_bytes);
+}
+
 TEST_F(ConnectionRecordCopy, TheNewestRecordsThatFitAreCopiedAndTheRestRaisesTheAlert) {
   record_skewed_file(first_, 1, 70, 0);
   record_skewed_file(first_, 71, 140, 0);

@@ -51,6 +51,9 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
   for (nat::NatEvent& event : std::span(events).subspan(1)) event.last_port = 80;
   for (int kind = 1; kind <= 7; ++kind)
     events.push_back(make_event(static_cast<nat::NatEventKind>(kind), 1024));
+  // A refusal has no ports, except that those of NAT64's limits hold that limit.
+  for (nat::NatEvent& refusal : std::span(events).last(5)) refusal.first_port = refusal.last_port = 0;
+  events.push_back(make_event(nat::NatEventKind::kTableFull, 1));
   events.push_back(make_event(nat::NatEventKind::kAddressExhausted, 0, packet::Protocol::kTcp));
   events.emplace_back(make_event(nat::NatEventKind::kPortsAllocated, 1024)).assigned_block_size = 1008;
   nat::NatEvent& portless =
@@ -77,12 +80,13 @@ TEST_F(IpfixTest, EveryEventKindDecodes) {
            start + "postNAPTSourceTransportPort : 80 natEvent : 8 protocolIdentifier : 17",
            "natPoolId : 0 natEvent : 3", "203.0.113.1 natEvent : 12 protocolIdentifier : 6",
            "natQuotaExceededEvent : 1 maxSessionEntries : 900 natEvent : 13",
+           "natQuotaExceededEvent : 1 maxSessionEntries : 131071 natEvent : 13",
            "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 80 natEvent : 13",
            "100.64.0.1 natQuotaExceededEvent : 3 maxEntriesPerUser : 7 natEvent : 13",
            ("sourceIPv4Prefix : 100.64.0.1 postNATSourceIPv4Address : 203.0.113.1 portRangeStart : 1024 "
             "portRangeEnd : 65535 portRangeNumPorts : 1008 natEvent : 14"),
            start + "destinationIPv4Address : 192.0.2.1 natEvent : 5 protocolIdentifier : 50",
-           " 110 Data Records"}) {
+           " 111 Data Records"}) {
     EXPECT_THAT(text, HasSubstr(expected));
   }
 }

@@ -35,7 +35,7 @@ MetricDecision MetricPolicy::choose_metric(const SteeringHeartbeat& heartbeat, b
   const MonotonicNs update_ns =
       prefix_count > kMaxSmallPoolPrefixCount ? kPrefixUpdateNs * prefix_count.value_or(0) : 0;
   record_peers(heartbeat, kSilentRouteLifetimeNs + update_ns, now_ns);
-  update_silent_peer(heartbeat, now_ns);
+  update_silent_peer(heartbeat, update_ns, now_ns);
   const Health health = heartbeat.nodes[self_].health;
   if (health == Health::kWithdrawn || !prefix_count)
     return {now_ns < drain_end_ns_ ? RouteMetric::kDraining : RouteMetric::kNoRoutes};
@@ -70,11 +70,20 @@ void MetricPolicy::record_peers(const SteeringHeartbeat& heartbeat, MonotonicNs 
   }
 }
 
-void MetricPolicy::update_silent_peer(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns) {
+void MetricPolicy::update_silent_peer(const SteeringHeartbeat& heartbeat, MonotonicNs update_ns,
+                                      MonotonicNs now_ns) {
   if (silent_peer_) {
     const ForwarderState& state = heartbeat.nodes[*silent_peer_];
     if (state.is_suspected) outrank_end_ns_ = peers_[*silent_peer_].route_expiry_ns;
+    // The survivors' updates of a large pool would delay those that open a returning node's fence. So they
+    // follow its start period, with as long again for the routers.
+    if (!state.is_suspected && state.health == Health::kWithdrawn) {
+      peer_start_end_ns_ = now_ns + 2 * update_ns;
+    } else if (now_ns < peer_start_end_ns_) {
+      return;
+    }
     if (now_ns < outrank_end_ns_ && (state.is_suspected || state.health <= Health::kDegraded)) return;
+    peer_start_end_ns_ = 0;
     silent_peer_.reset();
   }
   for (NodeIndex node = 0; node < kGroupSize; ++node) {

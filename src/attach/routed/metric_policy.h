@@ -57,7 +57,7 @@ class MetricPolicy {
   };
 
   void record_peers(const SteeringHeartbeat& heartbeat, MonotonicNs route_lifetime_ns, MonotonicNs now_ns);
-  void update_silent_peer(const SteeringHeartbeat& heartbeat, MonotonicNs now_ns);
+  void update_silent_peer(const SteeringHeartbeat& heartbeat, MonotonicNs update_ns, MonotonicNs now_ns);
   // From the node's own condition. Never kSurvivor.
   RouteMetric choose_own_metric(const SteeringHeartbeat& heartbeat, bool is_impaired, MonotonicNs update_ns,
                                 MonotonicNs now_ns);
@@ -66,6 +66,7 @@ class MetricPolicy {
   std::array<Peer, kGroupSize> peers_;  // By node index.
   std::optional<NodeIndex> silent_peer_;
   MonotonicNs outrank_end_ns_ = 0;
+  MonotonicNs peer_start_end_ns_ = 0;  // Of silent_peer_, after it was withdrawn.
   MonotonicNs preference_expiry_ns_ = 0;
   MonotonicNs start_end_ns_ = 0;
   MonotonicNs drain_end_ns_ = 0;
