@@ -100,6 +100,41 @@ TEST_P(BlockHandover, EachHolderOfAFullPoolGetsItsOwnBlockAgain) {
   check_replay();
 }
 
+// The address has 63 blocks. Every second holder takes a spare block before its first mapping.
+TEST_P(BlockHandover, ReturningHoldersLeaveOthersHalfOfTheAddressOrAllOtherBlocks) {
+  settings.port_block_size = 1024;
+  settings.external_prefixes = {{kFirstExternal, 32}};
+  for (const std::uint32_t holder_count : {15, 16, 33}) {
+    SCOPED_TRACE(holder_count);
+    start_nat();
+    std::vector<nat::NatEvent> holdings;
+    for (std::uint32_t index = 0; index < holder_count; ++index) {
+      const auto first_port = static_cast<std::uint16_t>(nat::kFirstDynamicPort + index * 1024);
+      holdings.push_back({0,
+                          {kSubscriberA.address.value + index},
+                          kFirstExternal,
+                          first_port,
+                          static_cast<std::uint16_t>(first_port + 1023)});
+    }
+    get_state().pool.inherit_holdings(holdings);
+    for (std::uint32_t index = 0; index < holder_count; index += 2) {
+      get_nat().get_executor().reserve_ports(
+          get_state().find_subscriber(holdings[index].inside_address).value(), get_time());
+    }
+    std::uint32_t own_count = 0;
+    for (const nat::NatEvent& holding : holdings) {
+      const std::uint16_t port = deliver(make_udp({holding.inside_address, 5000}, kServer)).source.port;
+      own_count += port >= holding.first_port && port <= holding.last_port ? 1 : 0;
+    }
+    EXPECT_EQ(own_count, holder_count > 15 ? holder_count : 0);
+    for (std::uint32_t index = 0; index < 63 - 2 * holder_count + own_count; ++index) {
+      const Endpoint source{{kSubscriberA.address.value + 100 + index}, 5000};
+      ASSERT_GT(deliver(make_udp(source, kServer)).source.port, holdings.back().last_port);
+    }
+  }
+  check_replay();
+}
+
 TEST_P(BlockHandover, TheInheritanceEndsWithTheQuarantine) {
   start_new_group();
   advance_seconds(119);
