@@ -239,6 +239,26 @@ TEST_P(Portless, ARemoteHostRestsIfItsSubscriberGetsAStaticAddress) {
   check_replay();
 }
 
+// A reload that gives the subscriber a static address waits for the removal of that row.
+TEST_P(Portless, AnEndedRowBecomesARestInAFullTable) {
+  layout.max_connections = 20;
+  use_one_address();
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  const packet::FlowKey key =
+      packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside);
+  deliver(request);
+  for (std::uint16_t port = 1; port < 20; ++port) deliver(make_udp({kSubscriberB.address, port}, kServer));
+  const PacketSpec excess_request = make_udp({kSubscriberB.address, 20}, kServer);
+  EXPECT_EQ(send(excess_request), "table_full+icmp");
+  end_connection(key);
+  pass_time(5);
+  EXPECT_EQ(get_state().find_connection(key).slot, nat::kNoSlot);
+  EXPECT_EQ(get_state().slots.get_used_count(), 20U);
+  EXPECT_EQ(send(excess_request), "table_full+icmp");
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+  check_replay();
+}
+
 TEST_P(Portless, ARestingRemoteHostKeepsNoSubscriberOnAFullAddress) {
   use_one_address();
   settings.port_block_size = 32'256;

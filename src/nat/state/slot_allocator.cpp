@@ -26,6 +26,22 @@ SlotAllocator::SlotAllocator(ConnectionTable& table, std::size_t writer_count)
 std::uint32_t SlotAllocator::allocate(std::size_t writer, std::uint32_t limit, BatchIndex open_batch) {
   Cache& cache = caches_[writer];
   if ((cache.share == 0 || taken_count_.get() > limit) && !renew_share(cache, limit)) return kNoSlot;
+  return take_slot(cache, limit, open_batch);
+}
+
+std::uint32_t SlotAllocator::allocate_replacement(std::size_t writer, std::uint32_t limit,
+                                                  BatchIndex open_batch) {
+  Cache& cache = caches_[writer];
+  if (cache.share == 0) {
+    const std::lock_guard guard(lock_);
+    taken_count_.add();
+    cache.share = 1;
+  }
+  return take_slot(cache, limit, open_batch);
+}
+
+[[gnu::always_inline]] inline std::uint32_t SlotAllocator::take_slot(Cache& cache, std::uint32_t limit,
+                                                                     BatchIndex open_batch) {
   for (std::size_t skipped_count = 0; skipped_count < table_.get_slot_count();) {
     if (cache.slots.empty()) refill_cache(cache, limit, skipped_count > 2 * group_size_);
     if (cache.slots.empty()) break;

@@ -38,6 +38,9 @@ class SlotAllocator {
   // Returns a free slot that last changed before open_batch, and holds its lock. Returns kNoSlot if the used
   // slots and the writers' shares together have reached `limit`.
   std::uint32_t allocate(std::size_t writer, std::uint32_t limit, BatchIndex open_batch);
+  // The same, for a row that replaces one whose removal follows: the count may exceed `limit` meanwhile, but
+  // the slot is still below get_max_slot_count(limit).
+  std::uint32_t allocate_replacement(std::size_t writer, std::uint32_t limit, BatchIndex open_batch);
   // Follows the removal of the slot's row.
   void release(std::size_t writer, std::uint32_t slot);
   // The line that release() writes.
@@ -71,6 +74,8 @@ class SlotAllocator {
     Counter used_count;       // Insertions minus removals, modulo 2^64.
   };
 
+  // Uses one of the cache's share.
+  std::uint32_t take_slot(Cache& cache, std::uint32_t limit, BatchIndex open_batch);
   bool renew_share(Cache& cache, std::uint32_t limit);
   void count_removal(Cache& cache);
   void mark_free(std::uint32_t slot);

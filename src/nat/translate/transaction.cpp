@@ -454,7 +454,10 @@ packet::DropReason Transaction::plan_slot() {
     return state_.slots.get_used_count() < policy_.get_max_connections() ? packet::DropReason::kNone
                                                                          : packet::DropReason::kTableFull;
   }
-  changes_.slot = state_.slots.allocate(writer_, policy_.get_max_connections(), open_batch_);
+  // A rest precedes the removal of its connection, for which a reload may wait.
+  changes_.slot = record_.type == RecordType::kRemoteHostRest
+                      ? state_.slots.allocate_replacement(writer_, policy_.get_max_connections(), open_batch_)
+                      : state_.slots.allocate(writer_, policy_.get_max_connections(), open_batch_);
   if (changes_.slot == kNoSlot) return packet::DropReason::kTableFull;
   connection_guard_.adopt(changes_.slot);
   changes_.slot_age = compute_slot_age(state_.connections, changes_.slot, open_batch_);
