@@ -5,5 +5,6 @@
 - **Cause.** A remote host was no source on connections that subscribers had opened, so that a popular server is not punished for a general overload. Spread over 17 subscribers, a flood then had no heavy source.
 - **Fix.** Such a host is the last source in the chain of each packet that is not steady, and it is heavy from a sixth of the load. When the barrier waits fill, heavy sources lose the packets of their connections that would be refused, too.
 - **Options.** Charging every held packet, as the tester proposed, makes a popular server heavy in a storm: its SYN-ACKs and FINs are a third of the held packets, and dropping them breaks admitted connections. Exempting by flags lets a flood set those flags. So a segment is exempt only if it would answer the SYN, or be the host's first FIN or RST.
-- **Test.** `ServerLoadShedding.*`. Three cases failed before the fix, and the fourth guards the exemption. On a host with a load average of 180, the script's three variants then cost the others 0.1%, 4.6% and 3.1%.
+- **A gap in that fix** was found by a second tester (`server_flood_of_reset_fragments_is_not_shed`): a fragmented or corrupt RST never changes its row, so each was the first. The exemption now asks `is_unreliable_ending`, as the packet path does.
+- **Test.** `ServerLoadShedding.*`. Four cases failed before their fixes, and the fifth guards the exemption. On a host with a load average of 180, the script's three variants then cost the others 0.1%, 4.6% and 3.1%.
 - **Cost.** While a server is heavy, each of its packets is judged once more, and its fragments and watermark steps are dropped for all of its clients.

@@ -238,7 +238,7 @@ void LoadShedder::sample_burst(std::span<const Frame> frames, bool samples_held)
     if (slot != nat::kNoSlot) {
       const bool is_steady = is_steady_packet(packet, prediction);
       sample = {keys_[index], LoadClass::kConnection, version.row.subscriber, is_steady ? 1 : kSlowWeight,
-                classify_remote_host(version.row, packet, is_steady)};
+                classify_remote_host(version.row, frame, packet, is_steady)};
     } else if (!prediction.is_held && !has_plausible_source(policy, frame, packet)) {
       sample = {.weight = 1};
     }
@@ -278,7 +278,7 @@ void LoadShedder::mark_heavy_frames(std::span<const Frame> frames, std::span<con
         const packet::Packet& packet = packets_[index];
         const bool is_steady = role == RemoteRole::kOpener ||
                                is_steady_packet(packet, processor_.predict_frame(frames[index], packet));
-        return classify_remote_host(version.row, packet, is_steady) == role;
+        return classify_remote_host(version.row, frames[index], packet, is_steady) == role;
       });
       std::ranges::transform(is_heavy, is_marked, is_heavy.begin(), std::bit_or());
     }

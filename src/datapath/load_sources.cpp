@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "nat/translate/translator.h"
+
 namespace ftnat::datapath {
 namespace {
 
@@ -24,13 +26,15 @@ bool advances_phase(const nat::TcpTracker& tracker, const packet::TcpSegment& se
 
 }  // namespace
 
-RemoteRole classify_remote_host(const nat::Connection& row, const packet::Packet& packet, bool is_steady) {
+RemoteRole classify_remote_host(const nat::Connection& row, const Frame& frame, const packet::Packet& packet,
+                                bool is_steady) {
   if (packet.flow.key.side == Side::kInside) return RemoteRole::kNone;
   const bool is_tcp = row.protocol == packet::Protocol::kTcp;
   if (is_tcp ? row.tcp.get_opener() == Side::kOutside : row.has_flag(nat::Connection::kUnverified))
     return RemoteRole::kOpener;
-  return is_steady || (is_tcp && advances_phase(row.tcp, packet.flow.tcp)) ? RemoteRole::kNone
-                                                                           : RemoteRole::kServer;
+  const bool is_ordinary = is_steady || (is_tcp && advances_phase(row.tcp, packet.flow.tcp) &&
+                                         !nat::is_unreliable_ending(frame, packet));
+  return is_ordinary ? RemoteRole::kNone : RemoteRole::kServer;
 }
 
 std::span<const LoadSources::Scope> LoadSources::get_chain(const LoadSample& sample) {

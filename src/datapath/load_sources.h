@@ -40,7 +40,8 @@ enum class RemoteRole : std::uint8_t {
 };
 
 // `is_steady`: the packet path would forward `packet`, which is of `row`, without the primary.
-RemoteRole classify_remote_host(const nat::Connection& row, const packet::Packet& packet, bool is_steady);
+RemoteRole classify_remote_host(const nat::Connection& row, const Frame& frame, const packet::Packet& packet,
+                                bool is_steady);
 
 struct LoadSample {
   packet::FlowKey key;

@@ -542,6 +542,20 @@ TEST_F(ServerLoadShedding, ItsResetsOverloadTheWorker) {
   });
 }
 
+// Neither changes its row, so each is the connection's first.
+TEST_F(ServerLoadShedding, ItsFragmentedAndCorruptResetsOverloadTheWorker) {
+  open_connections(packet::Protocol::kTcp);
+  check_quiet_traffic_passes({}, [&] {
+    PacketSpec spec = draw_reply();
+    spec.tcp_flags = packet::kTcpRst;
+    spec.identification = ++serial_;
+    spec.payload = make_payload(24);
+    ByteVector frame = random_() % 2 == 0 ? build_fragment_frame(spec, 0, 24) : build_frame(spec);
+    frame.back() ^= 1;
+    return Arrival{frame, Side::kOutside, kHeavy};
+  });
+}
+
 TEST_F(ServerLoadShedding, ItsOutOfWindowSegmentsLeaveBarrierWaitsForTheOthers) {
   open_connections(packet::Protocol::kTcp);
   const auto run_burst = [&] {
