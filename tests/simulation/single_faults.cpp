@@ -103,14 +103,7 @@ class SingleFaults {
     const bool is_scan_stalled = run_and_detect_stalled_burst(duration_ns_ / 2) && name == "reset-scan";
     scheduler_.run_for(2 * kRoundNs);
     world_.handle_transition = [](NodeIndex) {};
-    if (is_scan_stalled) {
-      world_.trace("the scan was stalled within its burst");
-      // The former primary can neither undo nor replay while that thread may write a row, so its own packets
-      // fare like those of a replica with a stalled worker. The other nodes' bound stays.
-      allowance.steering_ns = allow_outage(false).steering_ns;
-      allowance.allows_loss = allowance.allows_fetch = true;
-    }
-    return add_blocked_log(name, allowance);
+    return add_blocked_log(name, is_scan_stalled ? add_stalled_scan(allowance) : allowance);
   }
 
   void inject_and_check_fault(Fault inject_fault) try {
@@ -218,6 +211,16 @@ class SingleFaults {
     // The node withdraws before its log is full.
     allowance.allows_loss = allowance.allows_fetch =
         name == "dispatch" && duration_ns_ > kWorkerStallTimeoutNs;
+    return allowance;
+  }
+
+  // After a handover, the former primary can neither undo nor replay while `reset-scan` may write a row, so
+  // its own packets fare like those of a replica with a stalled worker. The other nodes' bound stays.
+  [[nodiscard]] Allowance add_stalled_scan(Allowance allowance) const {
+    world_.trace("the scan was stalled within its burst");
+    if (allowance.takeover_count == 0) return allowance;
+    allowance.steering_ns = allow_outage(false).steering_ns;
+    allowance.allows_loss = allowance.allows_fetch = true;
     return allowance;
   }
 
@@ -373,8 +376,9 @@ class SingleFaults {
     const std::string name = draw_task_name(scheduler_, get_process());
     fault_name_ += " " + name;
     get_process().stall_tasks_at_any_step(name, duration_ns_);
-    scheduler_.run_for(duration_ns_);
-    return add_blocked_log(name, allow_for_stalled_task(name, node_ == primary_));
+    const bool is_scan_stalled = run_and_detect_stalled_burst(duration_ns_) && name == "reset-scan";
+    const Allowance allowance = allow_for_stalled_task(name, node_ == primary_);
+    return add_blocked_log(name, is_scan_stalled ? add_stalled_scan(allowance) : allowance);
   }
 
   Allowance drop_carrier() {
