@@ -95,3 +95,38 @@ A model that had not made those changes wrote these. The existing cases keep the
 | `random_primary.h` | It skips a policy only for the message of a quarantined port |
 | `known_bugs/slow_disks_bind_port_twice` | It is a harness error unless a connection was lost, new ones opened afterwards, and with `--full-address` the address refused one |
 | `promise/checks.py` | Not changed. Its 0.7 s is the value of 0.5.0, and the checker has the documented rule, the longer of that and 1.75 s. The old check kept a block for the whole recovery quarantine, which level 1 ends on purpose. No run on real processes has a `port_block_quarantine` above 1.75 s, so that half of the rule still has only its unit test |
+
+## From d399754f to d2cf6ad1
+
+Model-judged, by reading the removed and changed lines; nothing was run. Signature changes, moves, added cases and expected failures that became regression tests are omitted.
+
+| Test | Change | Verdict | Reason |
+| --- | --- | --- | --- |
+| `operations/mapping_test`: `ARunningRemovalDoesNotDelayAStop` | On a busy host, the fastest of up to ten stops must remove the admin sockets within 2 s. Before, the only stop had to exit within 15 s | Stricter for a constant delay, **looser** for an intermittent one | A stop that waits the removal's 20 s in nine of ten tries passes there. The old bound was not wrong, and could apply to every try. Equal on a quiet host |
+| `simulation/single_faults`: a stall of `reset-scan` | If the stall hits the scan's burst and may cause a handover, that node may lose its packets and fetch | **Looser**, intended | [The former primary cannot replay](bugs/stalled-reset-scan-costs-an-election.md) while that thread may write a row. The other nodes' bounds stay, and more seeds hit the burst. A long stall needs 50 requested scans for that |
+| `simulation/single_faults`: a stall of `bulk` | A handover is allowed 100 ms sooner | Slightly looser | It follows the sender's new stall detection |
+| `simulation/packet_checker`, `traffic` | A packet for the deterministic pool's address may leave on the outside while no live flow has that address | **Looser** than needed | The old check was [wrong for a retired address](bugs/k49-simulator-expects-hairpin-to-retired-address.md). The new one does not read the policy, so it also excuses an idle address that is still in the pool |
+| `simulation/power_losses` | Each store's last synced batch other than 0, instead of its present one | Equal | The old sample [missed a batch](bugs/simulator-misses-a-synced-batch.md). The recovery must keep the same batches that P3 now counts |
+| `simulation/state_fetch_test` | The fetch stalls after its first connection, not its first chunk | Equal, but less coverage | These cases no longer stall between the policy and the first row |
+| `simulation/automatic_recovery_test` (two fixtures) | They clear the run records' peer positions, or reboot the emptied machine | Equal | That new evidence would hide their mutants. A new case relies on it |
+| `simulation/stale_row_test`: `RepeatedFailuresEndNoEarlierPin` | Every pin stays, not only the latest 256 | Stricter | `CrashLoopTest` has the new limit, and an expected failure for its cost |
+| `simulation/routed_metric_test`, `attach/metric_policy_test` | MED 5 lasts until the dead node returns | Equal | The return to MED 10 is checked after a cut and after the node's return |
+| `simulation/index_check_test`, `process`, `scenario` | More corruptions, streams and checkpoints | Stricter | |
+| `fleet/outdated_file_test`: `RemovedMachinesWithErasedDisks...` | An expected failure became a passing test of the same result | **Reclassified, not fixed** | It asserts that the erased machines begin a new fleet. Its new first half checks that one agent with a copy prevents that |
+| `fleet/agent_test`, `address_model`, `system/test_fleet_machines.py` | They wait for a removed shard's quarantine, or skip it | Equal | Only `ARemovedShardsAddressesRest...` among these checks the quarantine; the model treats every claim as rested |
+| `fleet/store_test`, `known_bugs/placement_exceeds_memory` | The machines also have a start's 192 MiB | Equal | Two members of 264 MiB still exceed the script's 500 |
+| `conformance/mapping_property_test` | A subscriber that reopens GRE or ESP to its resting host may get any of its permitted addresses | Slightly looser, intended | A rest is no longer a connection, and keeps no subscriber on its address. Other subscribers are still refused exactly |
+| `conformance/portless_test`: `AnAddressDrainsOnlyWithoutThem` | The address drains 120 s later | Equal | Intended, and checked from both sides |
+| `conformance/block_handover_test` | A stranger is refused an inherited block | Stricter | The old case asserted the bug |
+| `conformance/admission_property_test`, `burst_property_test` | `FTNAT_FORMAT_LEVEL=1` waives one covered case; every fourth burst seed has level 0 | Equal | The default run demands all cases |
+| `datapath/ring_order_test` | The worker runs for at most 1,000 steps, not until it is idle | Slightly looser | Only the new cases with a buffer shortage need that. The old ones no longer notice a worker that never becomes idle |
+| `paths/segment_faults_test` | Without probe addresses, a switch that filters IPv4 ends the protection | Equal | Intended. Both variants still lose no packet |
+| `peer/bulk_delay_control_test` | New in this range, and loosened within it to 75 to 90% of the rate on long or shared paths, and 8 ms on the long one | Looser than its first version | That is the cost of the periodic probes. The slow link keeps 99% and 5 ms |
+| `known_bugs/stalled_stream_blocks_return` | The node must forward and a status must name the stall, instead of `protected` | Looser, rightly | A group with a stalled thread is degraded. It must still be protected afterwards |
+| `real_clients/test_peer_links.py` | Samples count from 1.5 s after the 500th flow | Equal on a quiet host | A rate limit is no fault before the log exceeds it |
+| `real_clients/group.py` | On a busy host, a switchover is also repeated after "is not the primary" | Slightly looser | It does not check that an election happened, and one try must still succeed |
+| `bench/group/counter_reader` | A failed read is repeated | Slightly looser | It catches any `std::runtime_error`, not only the refusal without a lease. The comparison is unchanged |
+| `promise/test_promises.py` | The control takes any emitted packet if no large one was emitted | Equal | `check_reloads` reads only the sent size |
+| `system/report_checks.py`, `test_broken_builds.py` | Lost counts and packets are excused only beside a measured stall | Stricter | |
+| `system/test_fleet_reports.py`, `known_bugs/slow_forwarded_listing_delays_stop`, `slow_disks_bind_port_twice`, `recovery/random_primary.h`, `power_loss_test`, `attach/xdp_port_test`, `real_clients/nat64_network.py` | No repetition; 2 s, not 6; the trigger is asserted; one message; the blocks' batches; a shorter timeout; duplicate address detection | Stricter | |
+| `simulation/history_test`: `VerifiedStatesTest`, `conformance/deterministic_test` | The restored checks of the previous section | As strict as the old ones, given run records | Both outcomes are asserted for a corrupt log and for a copy, and the quarter is counted exactly |
