@@ -5,5 +5,5 @@
   The repeats of the last 60 s do the same to a live collector, so one record arrives with different bounds. No bound was too small.
 - **Cause.** `ConnectionFeed::read_block` keeps one maximum for a whole round.
 - **Suggested fix** (untested). End the round where the bound changes.
-- **Test.** None yet.
+- **Test.** `tests/known_bugs/exact_records_get_error_bound`, an expected failure.
 - **Open.**

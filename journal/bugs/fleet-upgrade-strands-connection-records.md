@@ -5,5 +5,5 @@
   They stay in `retired/`, with no alert. Restarts without a drain kept all 200, so the manual now gives that procedure.
 - **Cause.** A machine gets the new release only after its member has left, so no member that has the old records can send them (`is_record_source`). This is what remains of [the earlier bug](drains-strand-connection-records.md).
 - **Suggested fix** (untested). An agent that starts a member on a machine with `retired*/connections` of the same group links or moves those files into it. The backfill then spreads them.
-- **Test.** None yet.
+- **Test.** `tests/known_bugs/fleet_upgrade_strands_connection_records`, an expected failure.
 - **Open.**

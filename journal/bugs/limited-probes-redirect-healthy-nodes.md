@@ -6,5 +6,5 @@
 - **Cause.** The pacer slows the forwarded probes to one in up to 500 ms, but `keeps_traffic` and `attracting_members` of `fence.nft` expire after 300 ms. Each healthy node thus counts as silent for a part of each interval,
   and is then no target when a peer fails.
 - **Suggested fix** (untested). While `member_id != 0`, send one small tagged probe every 100 ms that no meter counts. `record_probe` sees it before any forwarding limit.
-- **Test.** None yet.
+- **Test.** `tests/known_bugs/limited_probes_redirect_healthy_nodes`, an expected failure.
 - **Open.**

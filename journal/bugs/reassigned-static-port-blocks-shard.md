@@ -6,5 +6,5 @@
   Adding the address by an earlier `apply` avoids both. 0.5.0 has the bug too.
 - **Cause.** `keep_replaced_mappings` skips a running mapping whose external port the file reuses, and nothing protects the inside endpoint of an awaited mapping.
 - **Suggested fix** (untested). Hold back a new mapping that overlaps a kept one. Let the reload that completes a file displace the dynamic mappings of the awaited endpoints.
-- **Test.** None yet.
+- **Test.** `tests/known_bugs/reassigned_static_port_blocks_shard`, an expected failure.
 - **Open.**

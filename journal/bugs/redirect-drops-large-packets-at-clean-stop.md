@@ -5,5 +5,5 @@
   The server gets ICMP 3/4 errors for packets that had no DF. With the default MTUs, NAT64 subscribers lose them.
 - **Cause.** nftables' `dup` in `fence.nft` sets DF. A draining node says that it attracts no traffic, so the redirect also applies to a planned stop, although that node still forwards.
 - **Suggested fix** (untested). Let a draining node say `keeps_traffic` without being a target, or carry the original DF in the mark and clear the flag in the chain `output`.
-- **Test.** None yet.
+- **Test.** `tests/known_bugs/redirect_drops_large_packets_at_clean_stop`, an expected failure.
 - **Open.**

@@ -5,5 +5,5 @@
   That connection's PCP PEER requests get `NOT_AUTHORIZED` for as long as it lasts (50 of 50, in 2 of 2 runs; 0 of 50 at level 0 without 0.5.0).
 - **Cause.** `update_reset_state` stores the RST's time in `auxiliary` at level 0, 0.5.0 leaves it there, and `get_peer_nonce` takes any nonzero word for a nonce.
 - **Suggested fix** (untested). Check nonces only from level 1 and mark a stored nonce, or at least ignore a word above 16 bits.
-- **Test.** None yet.
+- **Test.** `tests/known_bugs/reset_time_passes_for_peer_nonce`, an expected failure.
 - **Open.**

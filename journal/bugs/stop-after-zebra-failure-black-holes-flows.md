@@ -6,5 +6,5 @@
 - **Cause.** The new process has never seen a zebra (`has_seen_zebra_`), so it neither looks for a bgpd without one, nor leaves the blocking rules at its exit. The stale routes count as its announcement.
   The survivors do not outrank a peer whose last health was withdrawn.
 - **Suggested fix** (untested). Call `find_bgpd_inode` once a second also when no zebra has been seen, and let the survivors outrank an unreachable peer whatever its last health.
-- **Test.** None yet.
+- **Test.** `tests/known_bugs/stop_after_zebra_failure_black_holes_flows`, an expected failure.
 - **Open.**
