@@ -485,6 +485,15 @@ void BurstProcessor::begin_release(const HeldFrame& held) {
   emitted_resets_.record_reset(state_.find_connection(input.key, predicted_slot).slot, input, now_ns_);
 }
 
+void BurstProcessor::prefetch_releasable(std::size_t max_count) const {
+  held_frames_.prefetch_releasable(max_count, [this](const HeldFrame& held) {
+    if ((held.packet.flow.tcp.flags & packet::kTcpRst) == 0) [[likely]]
+      return;
+    prefetch_for_read(state_.connections.locate(held.predicted_slot));
+    emitted_resets_.prefetch_entry(held.predicted_slot);
+  });
+}
+
 [[gnu::flatten]] std::size_t BurstProcessor::release_plain_frames(std::size_t max_count,
                                                                   MonotonicNs min_arrival_ns) {
   std::size_t count = 0;
@@ -517,7 +526,7 @@ bool BurstProcessor::release_frames(MonotonicNs min_arrival_ns) {
   std::size_t count = 0;
   // More than a burst can add, so that a backlog shrinks.
   while (count < 2 * kMaxBurstSize && held_frames_.get_releasable() != nullptr) {
-    if (count % kReleaseGroupSize == 0) held_frames_.prefetch_releasable(kReleaseGroupSize);
+    if (count % kReleaseGroupSize == 0) prefetch_releasable(kReleaseGroupSize);
     const std::size_t plain_count =
         release_plain_frames(kReleaseGroupSize - count % kReleaseGroupSize, min_arrival_ns);
     count += std::max<std::size_t>(plain_count, 1);

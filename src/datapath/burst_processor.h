@@ -186,6 +186,8 @@ class BurstProcessor {
   // Precedes the output of `held`.
   void begin_release(const HeldFrame& held);
   void record_emitted_reset(const packet::FlowInput& input, std::uint32_t predicted_slot);
+  // HoldQueue::prefetch_releasable(), with the lines that record_emitted_reset() needs.
+  void prefetch_releasable(std::size_t max_count) const;
   // Releases the next frames while they are plain and need only a rewrite, up to max_count. Returns the
   // count.
   std::size_t release_plain_frames(std::size_t max_count, MonotonicNs min_arrival_ns);

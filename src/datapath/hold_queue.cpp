@@ -84,13 +84,4 @@ HeldFrame* HoldQueue::append_frame(std::uint64_t flow_hash) {
   return held;
 }
 
-void HoldQueue::prefetch_releasable(std::size_t max_count) const {
-  const std::size_t count = std::min(max_count, releasable_.size());
-  for (std::size_t index = 0; index < count; ++index) {
-    const HeldFrame* const held = releasable_[index];
-    prefetch_for_write(held->frame.data);
-    prefetch_bucket(held->flow_hash_);
-  }
-}
-
 }  // namespace ftnat::datapath

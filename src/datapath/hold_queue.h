@@ -169,7 +169,17 @@ class HoldQueue {
     revoke_verdicts(&take_releasable(), visit);
   }
   // Prefetches what the release of the next max_count frames needs, which a round trip's work has evicted.
-  void prefetch_releasable(std::size_t max_count) const;
+  // Calls visit(frame) for each.
+  template <class Visitor>
+  void prefetch_releasable(std::size_t max_count, Visitor visit) const {
+    const std::size_t count = std::min(max_count, releasable_.size());
+    for (std::size_t index = 0; index < count; ++index) {
+      const HeldFrame& held = *releasable_[index];
+      prefetch_for_write(held.frame.data);
+      prefetch_bucket(held.flow_hash_);
+      visit(held);
+    }
+  }
 
  private:
   static constexpr std::size_t kBitmapBytes = 4096;

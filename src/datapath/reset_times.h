@@ -5,6 +5,7 @@
 #include <atomic>
 #include <vector>
 
+#include "base/memory.h"
 #include "base/types.h"
 #include "packet/flow.h"
 
@@ -16,8 +17,10 @@ class ResetTimeTable {
   // clocks. A challenge ACK never has that number, since its sender would have accepted the RST.
   static constexpr MonotonicNs kMaxClockErrorNs = 50 * kMillisecondNs;
 
+  // The line that record_reset() writes.
+  void prefetch_entry(std::uint32_t slot) const { prefetch_for_write(&entries_[slot % kEntryCount]); }
   void record_reset(std::uint32_t slot, const packet::FlowInput& reset, MonotonicNs time_ns) {
-    Entry& entry = entries_[slot % entries_.size()];
+    Entry& entry = entries_[slot % kEntryCount];
     // Release: these three keep their order. A sequentially consistent store would wait for the line, which
     // another core usually has, and no later load of the caller depends on it.
     entry.sequence.store(reset.tcp.sequence, std::memory_order_release);
@@ -28,7 +31,7 @@ class ResetTimeTable {
   // unknown.
   [[nodiscard]] bool has_reset_after(std::uint32_t slot, const packet::FlowInput& segment,
                                      MonotonicNs time_ns) const {
-    const Entry& entry = entries_[slot % entries_.size()];
+    const Entry& entry = entries_[slot % kEntryCount];
     const std::uint32_t next_sequence = segment.key.side == entry.side
                                             ? segment.tcp.sequence + segment.tcp.payload_length
                                             : segment.tcp.acknowledgment;
@@ -36,12 +39,14 @@ class ResetTimeTable {
   }
   // False if that is unknown.
   [[nodiscard]] bool has_reset_after(std::uint32_t slot, MonotonicNs time_ns) const {
-    const std::uint64_t time_and_slot = entries_[slot % entries_.size()].time_and_slot;
+    const std::uint64_t time_and_slot = entries_[slot % kEntryCount].time_and_slot;
     const auto difference = static_cast<std::int64_t>(time_and_slot - encode_entry(slot, time_ns));
     return time_and_slot != 0 && difference % (1 << 16) == 0 && difference > 0;
   }
 
  private:
+  static constexpr std::size_t kEntryCount = 1U << 16;
+
   struct Entry {
     std::atomic<std::uint64_t> time_and_slot;
     std::atomic<std::uint32_t> sequence;
@@ -53,7 +58,7 @@ class ResetTimeTable {
     return static_cast<std::uint64_t>(time_ns / kMicrosecondNs) << 16 | slot >> 16;
   }
 
-  std::vector<Entry> entries_ = std::vector<Entry>(1U << 16);
+  std::vector<Entry> entries_ = std::vector<Entry>(kEntryCount);
 };
 
 // One for each node.

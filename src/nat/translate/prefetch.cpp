@@ -12,11 +12,12 @@ namespace ftnat::nat {
   std::size_t lookup_count = 0;
   std::size_t slot_count = 0;
   std::size_t ending_count = 0;
-  for (PreparedInput& input : std::span(inputs_).first(std::exchange(input_count_, 0))) {
+  for (std::size_t index = 0, count = std::exchange(input_count_, 0); index < count; ++index) {
+    PreparedInput& input = inputs_[index];
     lookups[lookup_count] = &input;
     slots[slot_count] = ending_slots[ending_count] = input.slot;
-    lookup_count += input.slot == kNoSlot ? 1 : 0;
     slot_count += input.slot != kNoSlot ? 1 : 0;
+    lookup_count = index + 1 - slot_count;  // GCC merges a second comparison with the first into a branch.
     // A FIN or a RST can shorten the deadline.
     ending_count += (input.flow->tcp.flags & (packet::kTcpFin | packet::kTcpRst)) != 0 ? 1 : 0;
   }

@@ -77,8 +77,10 @@ SubscriberDetailRow& RecordGroup::edit_details(Opening& opening) const {
   return opening.details;
 }
 
-bool RecordGroup::plan_opening(const packet::FlowInput& input, const PreparedInput& prepared,
-                               GroupTimeMs now_ms, Opening& opening) {
+// Inlined after the many branches of is_plain_opening(), GCC would take it for cold and optimize it for size.
+[[gnu::noinline, gnu::flatten]] bool RecordGroup::plan_opening(const packet::FlowInput& input,
+                                                               const PreparedInput& prepared,
+                                                               GroupTimeMs now_ms, Opening& opening) {
   const Policy& policy = state_.get_policy();
   const SubscriberUsage& usage = state_.subscribers.get_derived(prepared.subscriber);
   const auto has_key = [&](std::uint32_t slot) {
