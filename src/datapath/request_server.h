@@ -15,6 +15,7 @@
 #include "base/overload_detector.h"
 #include "base/ring_queue.h"
 #include "datapath/disk_wait_queue.h"
+#include "datapath/expiry_pause.h"
 #include "datapath/late_count_filter.h"
 #include "datapath/messages.h"
 #include "datapath/reset_times.h"
@@ -124,6 +125,7 @@ class RequestServer {
   DiskWaitQueue disk_waits_;
   nat::Executor executor_;
   nat::Sweeper sweeper_;
+  ExpiryPause expiry_pause_;
   nat::IdleReserver reserver_;
   nat::TransactionPrefetcher prefetcher_{executor_.get_state(), executor_.get_writer()};
   nat::RecordGroup records_{executor_};

@@ -310,6 +310,26 @@ TEST_P(WorkerTest, AnExpiredDiskWaitDoesNotReopenATerminatedConnection) {
   EXPECT_FALSE(state_.find_connection(key).version.row.is_live(now_ms));
 }
 
+TEST_P(WorkerTest, ABacklogPausesALateSweeperWithinABudget) {
+  node_.run_until_idle();
+  node_.controller.set_reserver_paused(true);
+  // Returns the index of the first of these steps of 1 ms that runs the sweeper, or step_count.
+  const auto run_steps = [this](int step_count, WorkerLoad load) {
+    int first_index = step_count;
+    for (int index = 0; index < step_count; ++index) {
+      clock_.now_ns += kMillisecondNs;
+      if (node_.worker.get_server().run_step(clock_.now_ns, load)) first_index = std::min(first_index, index);
+    }
+    return first_index;
+  };
+  EXPECT_EQ(run_steps(3000, WorkerLoad::kLight), 0);
+  EXPECT_EQ(run_steps(1000, WorkerLoad::kBacklog), 399);
+  // The backlog has not refilled the budget, so the sweeper waits only until it is late.
+  EXPECT_LT(run_steps(1000, WorkerLoad::kBacklog), 50);
+  EXPECT_EQ(run_steps(800, WorkerLoad::kBusy), 0);
+  EXPECT_EQ(run_steps(1000, WorkerLoad::kBacklog), 199);
+}
+
 TEST_P(WorkerTest, JudgesNoFrameDuringAPause) {
   {
     const log::WorkerPause pause(state_.worker_gate);
