@@ -24,7 +24,7 @@ None was built. Each needs a change of the heartbeat and of the packet path or t
 | --- | --- |
 | The earlier limit of 32 s of RSTs | Rejected. It ends pins that take no room to speak of, and does not protect a subscriber with many resets |
 | Which pins count? | Only those older than 1.125 times `tcp_transitory`. A younger row would exist without its pin. So the census also runs long after the last crash, and when the load rises |
-| A quota or table that is full anyway | Half of no room is none, so one crash would end connections. The latest 4 s of a resource's pins stay, and so do pins up to 1/32 of its limit |
+| A quota or table that is full anyway | Half of no room is none, so one crash would end connections. The latest 13 s of a resource's pins stay, and so do pins up to 1/32 of its limit |
 | An address's blocks | A row counts as its share of its block's bound ports |
 | Unpin the row, and let the sweeper end it | Tried first, and the crash loop's tests still failed. A loop keeps up to 64 windows, so the next scan pins the row again. The census ends the row itself |
 

@@ -8,8 +8,6 @@ constexpr std::size_t kMaxCommitSampleCount = 16;
 // Several times the duration of a scan of the largest table.
 constexpr MonotonicNs kDemotionTimeoutNs = 5 * kSecondNs;
 constexpr std::size_t kMaxWindowCount = 64;
-// Of a node that stays late, the segments from the start of that have a window of their own.
-constexpr MonotonicNs kMaxReportDelayNs = 10 * kSecondNs;
 
 GroupTimeMs convert_to_group_time(MonotonicNs clock_ns) {
   return GroupTimeMs{convert_to_whole_ms(std::max<MonotonicNs>(clock_ns, 0))};

@@ -21,6 +21,9 @@
 
 namespace ftnat::group {
 
+// Of a node that stays late, the segments from the start of that have a window of their own.
+constexpr MonotonicNs kMaxReportDelayNs = 10 * kSecondNs;
+
 class LostReportDetector {
  public:
   LostReportDetector(GroupContext& context, const Membership& membership)

@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "group/lost_report_detector.h"
 #include "nat/state/reset_reclaim.h"
 
 namespace ftnat::primary {
 namespace {
 
-// 4 s, which is longer than the window of a crash.
-constexpr nat::Tick kCrashWindowTicks = 32;
+// The window of a crash reaches back by the node's lateness, and has under 3 s of margins.
+constexpr auto kCrashWindowTicks =
+    static_cast<nat::Tick>((convert_to_whole_ms(group::kMaxReportDelayNs) + 3000) / nat::kTickMs.get_value());
 // Fewer pins are not the reason why a resource is full.
 constexpr double kProtectedShare = 1.0 / 32;
 

@@ -516,17 +516,33 @@ TEST_F(CrashLoopTest, ThePinsOfOneCrashStayInAFullQuota) {
   for (std::uint16_t index = 0; index < kLimit; ++index) EXPECT_TRUE(has_pinned_row(index)) << index;
 }
 
+TEST_F(CrashLoopTest, ThePinsOfOneCrashAfterALongStallStayInAFullQuota) {
+  start_with_limit(&nat::NatSettings::max_connections_per_subscriber);
+  for (std::uint16_t index = 0; index < kLimit; ++index) ASSERT_TRUE(open_connection(index));
+  run_rounds(1);
+  for (const char* name : {"replay", "worker-0", "worker-1"})
+    get_process(1).stall_tasks(name, 10 * kSecondNs);
+  for (std::uint16_t index = 0; index < kLimit; ++index) {
+    flow_.inside.port = kFirstPort + index;
+    ASSERT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+    if (index == 0) world_.scheduler.run_for(5 * kSecondNs);
+  }
+  restart_node(1);
+  world_.scheduler.run_for(20 * kSecondNs);
+  EXPECT_TRUE(has_pinned_row(0));
+}
+
 TEST_F(CrashLoopTest, ANewPrimaryLimitsThePinsWithoutAFurtherCrash) {
   start_with_limit(&nat::NatSettings::max_connections_per_subscriber);
-  ASSERT_EQ(run_crash_loop(4), 0);
+  ASSERT_EQ(run_crash_loop(6), 0);  // Longer than the window of one crash.
   world_.scheduler.run_for(10 * kSecondNs);
   ASSERT_TRUE(has_pinned_row(1));
-  edit_settings([](nat::NatSettings& settings) { settings.max_connections_per_subscriber = 4; });
+  edit_settings([](nat::NatSettings& settings) { settings.max_connections_per_subscriber = 6; });
   run_rounds(4);
   switch_primary(2);
   world_.scheduler.run_for(15 * kSecondNs);
   EXPECT_FALSE(has_pinned_row(1));
-  EXPECT_TRUE(has_pinned_row(4));
+  EXPECT_TRUE(has_pinned_row(6));
 }
 
 TEST_F(CrashLoopTest, ExpectedFailureItEndsAConnectionWhoseChallengeAckTheFirstCrashLost) {
