@@ -517,6 +517,7 @@ TEST_F(CrashLoopTest, ThePinsOfOneCrashStayInAFullQuota) {
 }
 
 TEST_F(CrashLoopTest, ThePinsOfOneCrashAfterALongStallStayInAFullQuota) {
+  transitory_timeout_ms_ = 12'000;
   start_with_limit(&nat::NatSettings::max_connections_per_subscriber);
   for (std::uint16_t index = 0; index < kLimit; ++index) ASSERT_TRUE(open_connection(index));
   run_rounds(1);
@@ -528,7 +529,9 @@ TEST_F(CrashLoopTest, ThePinsOfOneCrashAfterALongStallStayInAFullQuota) {
     if (index == 0) world_.scheduler.run_for(5 * kSecondNs);
   }
   restart_node(1);
-  world_.scheduler.run_for(20 * kSecondNs);
+  world_.scheduler.run_for(3 * kSecondNs);
+  ASSERT_TRUE(has_pinned_row(0));
+  world_.scheduler.run_for(30 * kSecondNs);
   EXPECT_TRUE(has_pinned_row(0));
 }
 
