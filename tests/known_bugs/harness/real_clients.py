@@ -22,17 +22,19 @@ IP_MTU_DISCOVER = 10
 IP_PMTUDISC_OMIT = 5  # No DF, and ICMP errors are ignored, as behind a firewall that drops them.
 
 
-def start_large_pool_group(directory, prefix_count, router_rules=""):
+def start_large_pool_group(directory, prefix_count, router_rules="", is_outbound=False):
     """A routed group with inside_mtu = 1492, and prefix_count more external prefixes.
 
-    The outside routers load the nftables text router_rules. Returns the group and its inbound flows.
+    The outside routers load the nftables text router_rules. Returns the group and its inbound flows, or
+    with is_outbound its outbound flows.
     """
     run_shell("mount -t tmpfs tmpfs /dev/shm")
     network = RoutedNetwork(directory).__enter__()  # It ends with the script's namespaces.
     for router in ROUTERS["outside"] if router_rules else ():
         network.run(router, "nft --file -", router_rules)
     group = Group(network, GroupOptions(nat_keys="port_block_size = 4096\ninside_mtu = 1492"))
-    flows = [open_connection(network, FIRST_SERVER_PORT + index)[1] for index in range(16)]
+    connections = [open_connection(network, FIRST_SERVER_PORT + index) for index in range(16)]
+    flows = [outbound if is_outbound else inbound for outbound, inbound in connections]
     for flow in flows:
         flow.sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_OMIT)
     prefixes = [f"10.128.{index // 128}.{index % 128 * 2}/32" for index in range(prefix_count)]
