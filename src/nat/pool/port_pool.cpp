@@ -662,9 +662,10 @@ void PortPool::unlink_block(SubscriberUsage& subscriber, std::uint32_t block) {
   if ((bitmap.get() & ~get_bit(offset)) == 0 ||
       (get_unrecorded_ports(get_first_group(block) + offset / kWordBits) & ~get_bit(offset)) == 0)
     set_flags(subscriber, block, compute_allocated_flags(block));
+  const int bound_count = std::popcount(bitmap.get());
+  if (bound_count < get_nearly_full_count(32)) return false;  // No group is nearly full with fewer.
   const int excess_count =
-      std::popcount(bitmap.get()) -
-      get_nearly_full_count(count_group_ports(get_first_group(block) + offset / kWordBits));
+      bound_count - get_nearly_full_count(count_group_ports(get_first_group(block) + offset / kWordBits));
   return is_bound ? excess_count == 0 : excess_count >= 0;
 }
 
