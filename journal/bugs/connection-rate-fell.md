@@ -62,3 +62,8 @@ The refusals of `carrier.toml` were not measured again.
 
 - **The shedder's latch, or the disk waits without a margin.** The new version had fewer waits than 0.5.0 at this load, and the shedder had few samples until an overload had begun.
 - **Copying a constant row avoids the string instruction.** GCC emitted it again. The cause was its estimate of the block's frequency.
+
+## After those runs
+
+[Implicit reservations](../implicit-reservations.md) landed after the search, and raised a connection to 9,509 instructions and its replay from 4,598 to 4,742. An early return for sparse groups in `set_port_bound` leaves 9,451 and 4,684.
+The rate was not measured again.
