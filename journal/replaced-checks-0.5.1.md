@@ -96,20 +96,21 @@ A model that had not made those changes wrote these. The existing cases keep the
 | `known_bugs/slow_disks_bind_port_twice` | It is a harness error unless a connection was lost, new ones opened afterwards, and with `--full-address` the address refused one |
 | `promise/checks.py` | Not changed. Its 0.7 s is the value of 0.5.0, and the checker has the documented rule, the longer of that and 1.75 s. The old check kept a block for the whole recovery quarantine, which level 1 ends on purpose. No run on real processes has a `port_block_quarantine` above 1.75 s, so that half of the rule still has only its unit test |
 
-## From d399754f to d2cf6ad1
+## From d399754f to b999b644
 
 Model-judged, by reading the removed and changed lines; nothing was run. Signature changes, moves, added cases and expected failures that became regression tests are omitted.
 
 | Test | Change | Verdict | Reason |
 | --- | --- | --- | --- |
 | `operations/mapping_test`: `ARunningRemovalDoesNotDelayAStop` | On a busy host, the fastest of up to ten stops must remove the admin sockets within 2 s. Before, the only stop had to exit within 15 s | Stricter for a constant delay, **looser** for an intermittent one | A stop that waits the removal's 20 s in nine of ten tries passes there. The old bound was not wrong, and could apply to every try. Equal on a quiet host |
-| `simulation/single_faults`: a stall of `reset-scan` | If the stall hits the scan's burst and may cause a handover, that node may lose its packets and fetch | **Looser**, intended | [The former primary cannot replay](bugs/stalled-reset-scan-costs-an-election.md) while that thread may write a row. The other nodes' bounds stay, and more seeds hit the burst. A long stall needs 50 requested scans for that |
+| `simulation/single_faults`: a stall of `reset-scan` | If the stall hits the scan's burst and may cause a handover, that node may lose its packets and fetch | **Looser**, intended | [The former primary cannot replay](bugs/stalled-reset-scan-costs-an-election.md) while that thread may write a row. The other nodes' bounds stay, and more seeds hit the burst, since a long stall now comes with scans |
 | `simulation/single_faults`: a stall of `bulk` | A handover is allowed 100 ms sooner | Slightly looser | It follows the sender's new stall detection |
 | `simulation/packet_checker`, `traffic` | A packet for the deterministic pool's address may leave on the outside while no live flow has that address | **Looser** than needed | The old check was [wrong for a retired address](bugs/k49-simulator-expects-hairpin-to-retired-address.md). The new one does not read the policy, so it also excuses an idle address that is still in the pool |
 | `simulation/power_losses` | Each store's last synced batch other than 0, instead of its present one | Equal | The old sample [missed a batch](bugs/simulator-misses-a-synced-batch.md). The recovery must keep the same batches that P3 now counts |
 | `simulation/state_fetch_test` | The fetch stalls after its first connection, not its first chunk | Equal, but less coverage | These cases no longer stall between the policy and the first row |
 | `simulation/automatic_recovery_test` (two fixtures) | They clear the run records' peer positions, or reboot the emptied machine | Equal | That new evidence would hide their mutants. A new case relies on it |
 | `simulation/stale_row_test`: `RepeatedFailuresEndNoEarlierPin` | Every pin stays, not only the latest 256 | Stricter | `CrashLoopTest` has the new limit, and an expected failure for its cost |
+| `simulation/stale_row_test`: `ANewPrimaryLimitsThePins...` | Six crashes and a quota of 6, not four | Equal | The limit now spares the whole window of one crash, which the loop must outlast. The oldest pin must still end and the newest stay |
 | `simulation/routed_metric_test`, `attach/metric_policy_test` | MED 5 lasts until the dead node returns | Equal | The return to MED 10 is checked after a cut and after the node's return |
 | `simulation/index_check_test`, `process`, `scenario` | More corruptions, streams and checkpoints | Stricter | |
 | `fleet/outdated_file_test`: `RemovedMachinesWithErasedDisks...` | An expected failure became a passing test of the same result | **Reclassified, not fixed** | It asserts that the erased machines begin a new fleet. Its new first half checks that one agent with a copy prevents that |
