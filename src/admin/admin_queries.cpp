@@ -250,8 +250,9 @@ metrics::PoolStatus describe_pool(const nat::NatState& state, const nat::Policy&
       const std::uint32_t first_block = policy.get_blocks().get_first_block(index);
       std::uint32_t taken_count = 0;
       for (std::uint32_t block = first_block; block < first_block + assigned_count; ++block) {
-        if (state.pool.is_allocated(block) ||
-            ((has_pinned_blocks || has_withheld_blocks) && state.pool.is_spare(block)))
+        // is_allocated() would need the owner's lock.
+        if (state.pool.blocks.load(block).row.owner != 0 &&
+            (has_pinned_blocks || has_withheld_blocks || !state.pool.is_spare(block)))
           ++taken_count;
       }
       add_count(index, &metrics::PoolCounts::assigned_blocks, assigned_count);
