@@ -25,7 +25,9 @@ e3981eb9 and d399754f, which have the same `src/`, were each alternated with 756
 | Mpps that held for 20 s | 17.0, 18.1, 17.1 | 14.8, 19.9, 14.7 |
 | Their best trial of 2 s | 23.3, 20.4, 22.8 | 23.8, 21.1, 22.8 |
 
-The packet rate is unchanged. The connection rate was lower in all three pairs.
+The packet rate is unchanged. The connection rate was lower in all three pairs. [After its fix](bugs/connection-rate-fell.md), db6021e3 held 0.99M, 1.17M and 1.22M, against 0.99M, 1.02M and 1.09M.
+
+`scripts/demo` passed as the first run after the build on four new machines, at d399754f, 01214d98, db6021e3 and a commit between those two, with outages of 1.8 to 2.8 ms.
 
 ## With that margin, and earlier runs
 

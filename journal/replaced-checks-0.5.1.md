@@ -131,3 +131,12 @@ Model-judged, by reading the removed and changed lines; nothing was run. Signatu
 | `system/report_checks.py`, `test_broken_builds.py` | Lost counts and packets are excused only beside a measured stall | Stricter | |
 | `system/test_fleet_reports.py`, `known_bugs/slow_forwarded_listing_delays_stop`, `slow_disks_bind_port_twice`, `recovery/random_primary.h`, `power_loss_test`, `attach/xdp_port_test`, `real_clients/nat64_network.py` | No repetition; 2 s, not 6; the trigger is asserted; one message; the blocks' batches; a shorter timeout; duplicate address detection | Stricter | |
 | `simulation/history_test`: `VerifiedStatesTest`, `conformance/deterministic_test` | The restored checks of the previous section | As strict as the old ones, given run records | Both outcomes are asserted for a corrupt log and for a copy, and the quarter is counted exactly |
+
+## After b999b644
+
+No second model has read these two.
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `test_a_state_of_version4_opens_whole_under_a_lower_limit` | Up to a quarter of the draining blocks may move, as in its sibling | Under the lower limit, 5 of 128 spare blocks move within 0.7 s of the start, so the exact count was a race |
+| `CrashLoopTest.ANewPrimaryLimitsThePinsWithoutAFurtherCrash` | Six crashes instead of four | The window of one crash is now 13 s |

@@ -273,7 +273,8 @@ def test_a_state_of_version4_opens_whole_under_a_lower_limit(tmp_path):
         text = group.config_path.read_text()
         group.config_path.write_text(text.replace("max_connections = 5000", "max_connections = 20"))
         group.start_nodes()
-        check_state(group, read_expected("version4/clean-stop"))
+        # Within a second, this group moves some spare blocks off the draining address.
+        check_state(group, read_expected("version4/clean-stop"), may_drain=True)
 
 
 @pytest.mark.parametrize("setting, replacement", [("100.64.0.0/24", "100.64.0.0/23"),
