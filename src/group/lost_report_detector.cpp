@@ -71,9 +71,8 @@ void LostReportDetector::track_reports(ReportProgress& progress, const Observati
                                        MonotonicNs elapsed_ns) {
   const MonotonicNs lease_ns = context_.options.limits.read_lease_ns;
   if (node.nonce != progress.nonce) progress = {node.nonce};
-  // A cold replica is always withdrawn, and reports without a lease.
-  const bool can_report = node.is_answering && node.health != Health::kDegraded &&
-                          (node.health != Health::kWithdrawn || !node.has_fault);
+  // A withdrawn node may lack the connection that carries its reports.
+  const bool can_report = node.is_answering && node.health > Health::kDegraded;
   if (!can_report || elapsed_ns == 0) return;
   progress.duration_ns += elapsed_ns;
   auto& samples = progress.samples;

@@ -350,6 +350,21 @@ TEST_P(ReturnedNodeTest, ItsReportsDoNotEndThePinOfAnotherNodesCrash) {
 
 INSTANTIATE_TEST_SUITE_P(, ReturnedNodeTest, testing::Values(0, 1));
 
+// Its heartbeats pass, but its reports cannot.
+TEST_F(StaleRowTest, ANodeWhoseStreamsAreStalledDoesNotEndThePin) {
+  establish_connection();
+  world_.scheduler.run_for(4 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+  get_process(1).pause(2 * kSecondNs);
+  world_.change_links(1, true, true, [](Link& link) { link.is_stream_stalled = true; });
+  world_.scheduler.run_for(8 * kSecondNs);
+  EXPECT_TRUE(is_row_pinned(2));
+  world_.links = {};
+  ASSERT_TRUE(world_.run_until([&] { return world_.is_protected(); }, 10 * kSecondNs));
+  world_.scheduler.run_for(5 * kSecondNs);
+  EXPECT_FALSE(is_row_pinned(2));
+}
+
 TEST_F(StaleRowTest, ANodeThatKeepsPausingLeavesNoOldPins) {
   establish_connection();
   world_.scheduler.run_for(4 * kSecondNs);
