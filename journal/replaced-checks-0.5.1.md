@@ -134,7 +134,7 @@ Model-judged, by reading the removed and changed lines; nothing was run. Signatu
 
 ## After b999b644
 
-No second model has read these two.
+`expect_prompt_stop` bounds each of its tries by 15 s again. No second model has read the two changes below.
 
 | Test | Change | Reason |
 | --- | --- | --- |

@@ -23,10 +23,16 @@ inline MonotonicNs measure_stop_ns(const config::Config& config,
 // A wait for a client prolongs every stop, and a busy host only some. So there the fastest of ten counts.
 inline void expect_prompt_stop(const std::function<MonotonicNs()>& run_stop) {
   constexpr MonotonicNs kMaxStopNs = 2 * kSecondNs;
-  MonotonicNs stop_ns = run_stop();
+  constexpr MonotonicNs kMaxSlowStopNs = 15 * kSecondNs;
+  const auto run_bounded_stop = [&] {
+    const MonotonicNs duration_ns = run_stop();
+    EXPECT_LT(duration_ns, kMaxSlowStopNs);
+    return duration_ns;
+  };
+  MonotonicNs stop_ns = run_bounded_stop();
   for (int count = 1; count < 10 && stop_ns >= kMaxStopNs && !is_quiet_host() && !testing::Test::HasFailure();
        ++count)
-    stop_ns = std::min(stop_ns, run_stop());
+    stop_ns = std::min(stop_ns, run_bounded_stop());
   EXPECT_LT(stop_ns, kMaxStopNs);
 }
 
