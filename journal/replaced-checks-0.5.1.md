@@ -134,9 +134,11 @@ Model-judged, by reading the removed and changed lines; nothing was run. Signatu
 
 ## After b999b644
 
-`expect_prompt_stop` bounds each of its tries by 15 s again. No second model has read the two changes below.
+`expect_prompt_stop` bounds each of its tries by 15 s again. No second model has read the changes below.
 
 | Test | Change | Reason |
 | --- | --- | --- |
 | `test_a_state_of_version4_opens_whole_under_a_lower_limit` | Up to a quarter of the draining blocks may move, as in its sibling | Under the lower limit, 5 of 128 spare blocks move within 0.7 s of the start, so the exact count was a race |
 | `CrashLoopTest.ANewPrimaryLimitsThePinsWithoutAFurtherCrash` | Six crashes instead of four | The window of one crash is now 13 s |
+| `test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative` | At its end the node's own address becomes valid, instead of a second one | The IPv6 probes impaired such a node after 500 ms, so the test passed only if it saw `protected` before |
+| `tests/real_clients/test_real_time.py` | `.ci/run` runs it after the other clients' tests | Its bounds are the same. Beside ten other networks, BFD sessions failed and a routed median was 118 ms, where 100 is allowed |

@@ -158,7 +158,8 @@ def test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative(nat64_ne
     network.start_daemon("a")
     time.sleep(3)  # BIRD would connect after a second.
     assert not network.run("a", "ip route show table 101 proto bird")
-    network.configure("a", f"address add {address.replace('::1/', '::9/')} nodad")
+    network.run("a", "sysctl --quiet net.ipv6.neigh.inside.retrans_time_ms=1000")
+    network.configure("a", f"address delete {address}", f"address add {address} nodad")
     group.wait_for_protection()
 
 
