@@ -142,3 +142,4 @@ Model-judged, by reading the removed and changed lines; nothing was run. Signatu
 | `CrashLoopTest.ANewPrimaryLimitsThePinsWithoutAFurtherCrash` | Six crashes instead of four | The window of one crash is now 13 s |
 | `test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative` | At its end the node's own address becomes valid, instead of a second one | The IPv6 probes impaired such a node after 500 ms, so the test passed only if it saw `protected` before |
 | `tests/real_clients/test_real_time.py` | `.ci/run` runs it after the other clients' tests | Its bounds are the same. Beside ten other networks, BFD sessions failed and a routed median was 118 ms, where 100 is allowed |
+| `test_an_upload_that_the_server_aborts_does_not_stay_established` | Each upload has a port of its own | It once listed nine rows instead of ten. A repeated ephemeral port would do that, but the ports were not recorded, and 20 further runs passed |

@@ -119,8 +119,9 @@ def test_an_upload_that_the_server_aborts_does_not_stay_established(network: Net
     upload_count = 10
     network.run("access", "tc qdisc add dev inside root tbf rate 20mbit burst 3000 limit 1000000")
     listener = open_listener(network, "server", SERVER_ENDPOINT)
-    for _ in range(upload_count):
-        client = bind_socket(network, "far", (FAR_ADDRESS, 0))
+    for index in range(upload_count):
+        # The kernel could choose a reset connection's port again, and two uploads would then share a row.
+        client = bind_socket(network, "far", (FAR_ADDRESS, 20_000 + index))
         server = accept_connection(listener, client, SERVER_ENDPOINT)
         client.send(bytes(60_000))
         server.recv(1)
