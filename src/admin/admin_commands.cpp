@@ -245,7 +245,13 @@ nlohmann::json AdminCommands::show_subscriber(const nlohmann::json& request) {
   try {
     node_.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
       result = describe_subscriber(state, policy, address, node_.get_group_time());
-      return std::max(result.batch, node_.get_applied_batch());  // The counters have no batch of their own.
+      return result.batch;
+    });
+    // The counters have no batch of their own, so each election repeats their read. It must therefore not
+    // include the scan of the pool.
+    node_.read_committed_state([&](const nat::NatState& state, const nat::Policy& policy) {
+      result.value.update(describe_subscriber_traffic(state, policy, address));
+      return node_.get_applied_batch();
     });
   } catch (const InputError& error) {
     // An IPv6 subscriber has no rows while all of its packets are dropped.

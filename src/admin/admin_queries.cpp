@@ -183,10 +183,6 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
     result.value["protocols"][std::string(packet::get_name(protocol))] =
         describe_protocol_use(subscriber_class, usage, protocol);
   }
-  for (const auto& [name, side] : {std::pair("outbound", Side::kInside), {"inbound", Side::kOutside}}) {
-    const nat::CounterRow counter = state.load_traffic(policy, index, side);
-    result.value[name] = {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
-  }
   result.value.update(describe_subscriber_mappings(policy, result.value["address"]));
   // The subscriber's BlockTree needs its lock, so this scans the pool. A later policy may reuse a retired
   // index.
@@ -201,6 +197,17 @@ QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, cons
   }
   result.batch = std::max(policy.get_batch(), state.subscribers.get_batch(index));
   return result;
+}
+
+nlohmann::json describe_subscriber_traffic(const nat::NatState& state, const nat::Policy& policy,
+                                           std::string_view address) {
+  const std::uint32_t index = find_named_subscriber(state, policy, address);
+  nlohmann::json traffic;
+  for (const auto& [name, side] : {std::pair("outbound", Side::kInside), {"inbound", Side::kOutside}}) {
+    const nat::CounterRow counter = state.load_traffic(policy, index, side);
+    traffic[name] = {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
+  }
+  return traffic;
 }
 
 std::optional<UnpooledState> find_unpooled_state(const nat::Policy& policy, std::uint32_t address_index) {

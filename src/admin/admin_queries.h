@@ -72,6 +72,9 @@ nlohmann::json describe_protocol_use(const nat::ClassPolicy& subscriber_class,
 // `address` is an IPv4 one, or an IPv6 address or prefix. Throws InputError if it is not a subscriber's.
 QueryResult<nlohmann::json> describe_subscriber(const nat::NatState& state, const nat::Policy& policy,
                                                 std::string_view address, GroupTimeMs now);
+// The members "outbound" and "inbound" for `address`, which is as for describe_subscriber().
+nlohmann::json describe_subscriber_traffic(const nat::NatState& state, const nat::Policy& policy,
+                                           std::string_view address);
 // Why the address gives no port block to any pool, or nothing if it does.
 enum class UnpooledState : std::uint8_t { kDraining, kStatic, kQuarantined, kExcluded };
 std::optional<UnpooledState> find_unpooled_state(const nat::Policy& policy, std::uint32_t address_index);
