@@ -5,6 +5,8 @@
 #include <linux/rtnetlink.h>
 #include <netlink/netlink.h>
 
+#include <set>
+
 #include "attach/routed/kernel_table.h"
 #include "tests/attach/network_namespace.h"
 
@@ -66,6 +68,21 @@ TEST_P(KernelRoutesTest, ADiscardRouteHidesAShorterPrefix) {
     configure_kernel("route delete 192.0.2.1 table 102");
     EXPECT_EQ(find_next_hop(), kFirstRouter) << route;
   }
+}
+
+TEST_P(KernelRoutesTest, ANewRouterGetsTimeToLearnALargePool) {
+  configure_kernel("route add default via 198.51.100.2 table 102");
+  routes_->set_announced_prefix_count(16'384);
+  configure_kernel("route replace default table 102 nexthop via 198.51.100.2 nexthop via 198.51.100.3");
+  const auto list_next_hops = [&] {
+    std::set<std::optional<Ipv4Address>> next_hops;
+    for (std::uint32_t index = 0; index < 64; ++index) next_hops.insert(find_next_hop(index * 0x9E3779B1));
+    return next_hops;
+  };
+  routes_->step(now_ns_ += 8 * kSecondNs);
+  EXPECT_EQ(list_next_hops(), std::set{std::optional(kFirstRouter)});
+  routes_->step(now_ns_ += 2 * kSecondNs);
+  EXPECT_EQ(list_next_hops().size(), 2U);
 }
 
 TEST_P(KernelRoutesTest, TheLowestMetricOnTheInterfaceDecides) {

@@ -20,10 +20,7 @@ class ZebraGuardTest : public NetworkNamespaceTest {
     NetworkNamespaceTest::SetUp();
     if (IsSkipped()) return;
     run_shell("ip link set lo up");
-    std::array<port::Interface, 2> interfaces{};
-    interfaces[0].addresses = {kNodeAddress};
-    guard_ = std::make_unique<ZebraGuard>(interfaces);
-    guard_->set_node_need(NodeNeed::kReplaceable);
+    start_guard();
     start_zebra();
     start_bgpd();
     run_guard();
@@ -36,17 +33,26 @@ class ZebraGuardTest : public NetworkNamespaceTest {
     check_system_call(bind(result.get(), generic_address, sizeof address), "bind");
     return result;
   }
+  void start_guard() {
+    std::array<port::Interface, 2> interfaces{};
+    interfaces[0].addresses = {kNodeAddress};
+    guard_ = std::make_unique<ZebraGuard>(interfaces);
+    guard_->set_node_need(NodeNeed::kReplaceable);
+  }
   void start_zebra() {
     zebra_ = open_bound_socket(SOCK_RAW, sockaddr_nl{.nl_family = AF_NETLINK, .nl_groups = 0x5F5});
   }
-  void start_bgpd() {
-    constexpr std::string_view kSuffix = "/bgpd.vty";
+  static FileDescriptor open_vty_socket(std::string_view suffix) {
     sockaddr_un address{.sun_family = AF_UNIX};  // An abstract name, which fills sun_path.
     std::fill(std::begin(address.sun_path) + 1, std::end(address.sun_path), 'x');
-    std::ranges::copy(kSuffix, std::end(address.sun_path) - kSuffix.size());
+    std::ranges::copy(suffix, std::end(address.sun_path) - suffix.size());
+    FileDescriptor result = open_bound_socket(SOCK_STREAM, address);
+    check_system_call(listen(result.get(), 1), "listen");
+    return result;
+  }
+  void start_bgpd() {
     bgpd_ = {};
-    bgpd_ = open_bound_socket(SOCK_STREAM, address);
-    check_system_call(listen(bgpd_.get(), 1), "listen");
+    bgpd_ = open_vty_socket("/bgpd.vty");
   }
   // For two seconds.
   void run_guard(bool is_zebra_reading = true) {
@@ -73,6 +79,25 @@ TEST_F(ZebraGuardTest, BgpStaysBlockedUntilTheBgpdOfAnEndedZebraRestarts) {
   run_guard();
   EXPECT_FALSE(guard_->is_blocking_bgp());
   EXPECT_FALSE(guard_->is_stalled());
+}
+
+TEST_F(ZebraGuardTest, ANewProcessBlocksABgpdWhoseZebraHasEndedBeforeIt) {
+  zebra_ = {};
+  start_guard();
+  run_guard();
+  EXPECT_TRUE(guard_->is_blocking_bgp());
+  start_zebra();
+  start_bgpd();
+  run_guard();
+  EXPECT_FALSE(guard_->is_blocking_bgp());
+}
+
+TEST_F(ZebraGuardTest, AZebraWithAnUnknownNetlinkSocketDoesNotCountAsEnded) {
+  zebra_ = open_vty_socket("/zebra.vty");
+  start_guard();
+  run_guard(false);
+  EXPECT_FALSE(guard_->is_stalled());
+  EXPECT_FALSE(guard_->is_blocking_bgp());
 }
 
 TEST_F(ZebraGuardTest, TheRouterLearnsOfTheBlockWithoutATimeout) {

@@ -25,10 +25,11 @@ TEST(ZebraMonitor, FindsOnlyTheListeningSocketOfBgpd) {
       "Num       RefCount Protocol Flags    Type St Inode Path\n"
       "000000002ac62cb4: 00000002 00000000 00010000 0001 01 4100 /run/frr/bfdd.vty\n"
       "00000000d83c36ea: 00000003 00000000 00000000 0001 03 4200 /run/frr/bgpd.vty\n";
-  EXPECT_EQ(find_bgpd_inode(table), std::nullopt);
-  EXPECT_EQ(find_bgpd_inode(table +
-                            "000000006e42be13: 00000002 00000000 00010000 0001 01  4300 /run/frr/bgpd.vty\n"),
-            4300);
+  EXPECT_EQ(find_daemon_inode(table, "bgpd"), std::nullopt);
+  EXPECT_EQ(
+      find_daemon_inode(
+          table + "000000006e42be13: 00000002 00000000 00010000 0001 01  4300 /run/frr/bgpd.vty\n", "bgpd"),
+      4300);
 }
 
 TEST(ZebraMonitor, OnlyTheBgpdThatOutlivedAZebraIsOrphaned) {

@@ -239,6 +239,27 @@ TEST_F(RoutedLinks, ANewFilterOfAllProbesEndsTheProtectionOnlyForSomeSeconds) {
   for (const Node& node : nodes) EXPECT_EQ(node.quality.impairment, "");
 }
 
+// The first filter stands for fence.nft, which forgets a tag after 300 ms.
+TEST_F(RoutedLinks, ALargePoolsTagStaysCurrentAtARouterThatLimitsForwardedProbes) {
+  std::map<port::MacAddress, MonotonicNs> tag_times_ns;
+  MonotonicNs max_interval_ns = 0;
+  const auto record_tag = [&](const port::EthernetFrame& frame) {
+    if (!is_forwarded_probe(frame)) return false;
+    const PathProbe probe = parse_ip_probe(frame).value();
+    if (probe.host_fault_count == 0) return false;
+    MonotonicNs& tag_ns = tag_times_ns.emplace(frame.header.source, clock.now_ns).first->second;
+    max_interval_ns = std::max(max_interval_ns, clock.now_ns - std::exchange(tag_ns, clock.now_ns));
+    return probe.sequence == 0;
+  };
+  routers[0].port.rx.filters = {record_tag, ethernet.create_rate_limit(8, 5, is_forwarded_probe)};
+  start_nodes();
+  for (Node& node : nodes) node.prober->set_tag({0x00010100, true});
+  run_for_ms(60'000);
+  EXPECT_EQ(tag_times_ns.size(), kGroupSize);
+  EXPECT_LE(max_interval_ns, 100 * kMillisecondNs);
+  for (const Node& node : nodes) EXPECT_EQ(node.impaired_ms + node.degraded_ms, 0);
+}
+
 TEST_F(RoutedLinks, ARoutersCrashAndReturnImpairNoNode) {
   start_nodes();
   routers[0].port.rx.filters = {is_any_frame};

@@ -206,6 +206,8 @@ def test_a_node_that_is_killed_after_its_zebra_has_failed_has_no_routes(frr_netw
     frr_network.frr_daemons["a", "zebra"].send_signal(signal_number)
     frr_network.wait_for_next_hops({"b", "c"}, FENCE_TABLE)
     group.wait_for_reason("a", "zebra is stalled or has ended")
+    # The node reports the fault and resets its sessions before it adds the rules, two for each address.
+    wait_until(lambda: frr_network.run("a", "ip rule").count("unreachable") == 4, "blocking rules")
     group.processes["a"].kill()
     group.processes["a"].wait()
     flows.trace_paths()

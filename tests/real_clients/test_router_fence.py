@@ -1,10 +1,11 @@
 """fence.nft, and routers that lack its rules for BFD."""
+import select
 import socket
 from contextlib import ExitStack
 
 import pytest
 
-from flows import open_connection
+from flows import create_socket, open_connection
 from group import Group, GroupOptions
 from network import DEFAULT_TIMEOUT_S, EXTERNAL_PREFIX, NODE_NAMES, wait_until
 from routed_network import FENCE_TABLE, ROUTERS, RoutedNetwork, get_edge_address, get_link_address
@@ -13,6 +14,7 @@ from test_routed import count_fenced_packets
 # The first two bytes of a BFD control packet: the version and diagnostic, and the state.
 BFD_UP, BFD_EXPIRED, BFD_ADMIN_DOWN = b"\x20\xc0", b"\x21\x40", b"\x27\x00"
 BGP_OPEN, BGP_KEEPALIVE = (b"\xff" * 16 + b"\x00\x13" + message_type for message_type in (b"\x01", b"\x04"))
+IP_MTU_DISCOVER, IP_PMTUDISC_DONT, IP_PMTUDISC_DO = 10, 0, 2
 LARGE_POOL = '", "'.join([EXTERNAL_PREFIX,
                           *(f"198.19.{index // 128}.{index % 128 * 2}/32" for index in range(4096))])
 
@@ -138,3 +140,36 @@ def test_a_large_pools_packets_avoid_a_dead_node_while_its_routes_stay(routed_ne
         group.processes[name].wait()
         inbound.deliver_payload(name.encode())
         group.start_node(name)
+
+
+def test_a_running_node_keeps_the_packets_that_a_redirect_would_make_unfragmentable(
+        routed_network: RoutedNetwork) -> None:
+    """Sockets stand for the nodes, and lasting set elements for their probes. Only b attracts traffic."""
+    network, router, endpoint = routed_network, "outside1", ("203.0.113.1", 9000)
+    addresses = {name: get_link_address(name, "outside", name) for name in "ab"}
+    network.configure("border", f"route add {endpoint[0]} via {get_edge_address('outside', router)}")
+    network.configure(router, f"route add {endpoint[0]} via {addresses['a']}")
+    network.run(router, "nft --file -", f"""
+        add element ip ftnat_fence member_ids {{ "node-a" timeout 1h : 0x00010100 }}
+        add element ip ftnat_fence current_members {{ "node-a" . 0x00010100 timeout 1h }}
+        add element ip ftnat_fence attracting_members {{ 0x01010101 timeout 1h : {addresses['b']} }}""")
+    sender, *receivers = (
+        network.enter_context(create_socket(network, host, socket.AF_INET, socket.SOCK_DGRAM))
+        for host in ("border", *addresses))
+    for name, receiver in zip(addresses, receivers):
+        network.configure(name, f"address add {endpoint[0]} dev lo")
+        network.run(name, "sysctl --quiet net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.outside.rp_filter=0")
+        receiver.bind(endpoint)
+
+    def find_receiver(discovery_mode: int, payload_size: int) -> str:
+        sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, discovery_mode)
+        sender.sendto(bytes(payload_size), endpoint)
+        [receiver] = select.select(receivers, [], [], DEFAULT_TIMEOUT_S)[0]
+        assert len(receiver.recv(2000)) == payload_size
+        return "ab"[receivers.index(receiver)]
+
+    assert find_receiver(IP_PMTUDISC_DO, 1472) == "b"
+    # The last size has a large and a small fragment.
+    assert [find_receiver(IP_PMTUDISC_DONT, size) for size in (548, 549, 1472, 1500)] == ["b", "a", "a", "a"]
+    network.run(router, "nft flush set ip ftnat_fence current_members")
+    assert [find_receiver(IP_PMTUDISC_DONT, size) for size in (549, 1500)] == ["b", "b"]

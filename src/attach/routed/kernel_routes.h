@@ -26,6 +26,7 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   void set_ipv6_destinations(const std::vector<Ipv6Prefix>& destinations) {
     if (ipv6_) ipv6_->set_destinations(destinations);
   }
+  void set_announced_prefix_count(std::int64_t count) { ipv4_.set_announced_prefix_count(count); }
 
   MonotonicNs step(MonotonicNs now_ns) override;
   void wait_for_work(MonotonicNs timeout_ns) override;

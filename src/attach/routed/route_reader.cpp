@@ -16,6 +16,8 @@ constexpr MonotonicNs kGatewayConfirmIntervalNs = kSecondNs;
 // A router's fence opens only once it has this node's routes too. FRR sends those about a second into a
 // session.
 constexpr MonotonicNs kNewGatewayDelayNs = 1500 * kMillisecondNs;
+// The router learns each prefix from three nodes.
+constexpr MonotonicNs kPrefixLearningNs = 600 * kMicrosecondNs;
 
 port::NetlinkPointer<nl_sock> subscribe_to_events(std::initializer_list<int> groups) {
   port::NetlinkPointer<nl_sock> socket = port::open_netlink_socket();
@@ -150,11 +152,11 @@ template <class Prefix>
 void RouteReader<Prefix>::remove_new_gateways(port::BasicRoutes<Prefix>& routes, MonotonicNs now_ns) {
   std::map<Address, MonotonicNs> previous_times_ns = std::exchange(ready_times_ns_, {});
   next_ready_ns_.reset();
+  const MonotonicNs delay_ns = kNewGatewayDelayNs + kPrefixLearningNs * announced_prefix_count_.get();
   for (auto& [prefix, gateways] : routes) {
     MonotonicNs oldest_ns = std::numeric_limits<MonotonicNs>::max();
     for (const Address gateway : gateways) {
-      const MonotonicNs ready_ns =
-          previous_times_ns.emplace(gateway, now_ns + kNewGatewayDelayNs).first->second;
+      const MonotonicNs ready_ns = previous_times_ns.emplace(gateway, now_ns + delay_ns).first->second;
       ready_times_ns_[gateway] = ready_ns;
       oldest_ns = std::min(oldest_ns, ready_ns);
       if (ready_ns > now_ns) next_ready_ns_ = std::min(next_ready_ns_.value_or(ready_ns), ready_ns);

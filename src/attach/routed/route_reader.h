@@ -28,6 +28,8 @@ class RouteReader {
   void set_destinations(std::vector<Prefix> destinations) {
     next_destinations_.set(std::make_shared<const std::vector<Prefix>>(std::move(destinations)));
   }
+  // A new router must learn this many prefixes before its fence passes all of this node's packets.
+  void set_announced_prefix_count(std::int64_t count) { announced_prefix_count_.set(count); }
   // Reads the kernel's tables again if it has reported a change on one of the event descriptors.
   void update_routes(MonotonicNs now_ns);
   [[nodiscard]] std::array<pollfd, 2> get_event_descriptors() const {
@@ -76,6 +78,7 @@ class RouteReader {
   SharedValue<Ipv4Neighbours> ipv4_aliases_;
   SharedValue<std::vector<port::MacAddress>> active_macs_;
   Counter version_;  // Follows snapshot_, whose lock orders its contents.
+  Relaxed<std::int64_t> announced_prefix_count_;
   Relaxed<bool> has_routes_;
   Counter routed_address_count_;
   Relaxed<std::int64_t> next_hop_count_;

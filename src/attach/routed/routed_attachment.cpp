@@ -61,6 +61,7 @@ std::vector<RouterAddresses> RoutedAttachment::list_routers(std::size_t side) {
 // Several groups may share a router and a group_id, but no pool. Most reloads keep the ends of this one's.
 void RoutedAttachment::set_announced_prefixes(const std::vector<Ipv4Prefix>& prefixes) {
   announcer_.set_outside_prefixes(prefixes);
+  routes_[1].set_announced_prefix_count(std::ssize(prefixes));
   if (std::ssize(prefixes) <= kMaxRouteFencedPrefixCount) return member_id_.set(0);
   const auto [first, last] = std::ranges::minmax(prefixes);
   const std::array addresses = {first.address.value, last.address.value};

@@ -53,13 +53,17 @@ void ZebraGuard::check_zebra(bool is_withdrawn, MonotonicNs now_ns) {
         find_zebra_backlog_bytes(read_input_file("/proc/thread-self/net/netlink", kMaxTableBytes));
     const bool has_zebra = backlog_bytes.has_value();
     std::optional<std::uint64_t> bgpd_inode;
-    if (has_seen_zebra_ && orphan_detector_.needs_bgpd_inode(has_zebra))
-      bgpd_inode = find_bgpd_inode(read_input_file("/proc/thread-self/net/unix", kMaxTableBytes));
+    if (orphan_detector_.needs_bgpd_inode(has_zebra)) {
+      const std::string table = read_input_file("/proc/thread-self/net/unix", kMaxTableBytes);
+      // A zebra whose netlink socket was never recognized has not ended while its VTY socket listens.
+      if (has_seen_zebra_ || !find_daemon_inode(table, "zebra"))
+        bgpd_inode = find_daemon_inode(table, "bgpd");
+    }
     orphan_detector_.record_daemons(has_zebra, bgpd_inode);
     // A bgpd that has outlived its zebra gets no events either.
     if (orphan_detector_.is_orphaned() || (!has_zebra && bgpd_inode)) backlog_bytes = UINT64_MAX;
     if (backlog_bytes) next_check_ns_ = now_ns;
-    has_seen_zebra_ |= backlog_bytes.has_value();
+    has_seen_zebra_ |= has_zebra;
     monitor_.record_backlog(backlog_bytes.value_or(0), now_ns);
     is_stalled_.set(monitor_.is_stalled());
     set_bgp_blocked(monitor_.should_block_bgp(is_blocking_bgp(), is_withdrawn, node_need_.get()));

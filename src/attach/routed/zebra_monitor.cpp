@@ -36,11 +36,12 @@ std::optional<std::uint64_t> find_zebra_backlog_bytes(const std::string& table) 
   return backlog_bytes;
 }
 
-std::optional<std::uint64_t> find_bgpd_inode(const std::string& table) {
+std::optional<std::uint64_t> find_daemon_inode(const std::string& table, const std::string& daemon) {
+  const std::string suffix = "/" + daemon + ".vty";
   constexpr std::uint32_t kListeningFlag = 0x10000;  // An accepted connection has the same path.
   std::istringstream lines(table);
   for (std::string line; std::getline(lines, line);) {
-    if (!line.ends_with("/bgpd.vty")) continue;
+    if (!line.ends_with(suffix)) continue;
     std::string ignored;
     std::uint32_t flags = 0;
     std::uint64_t inode = 0;

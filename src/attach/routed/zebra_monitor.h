@@ -13,9 +13,9 @@ namespace ftnat::attach {
 // The unread bytes of zebra's socket in `table`, the text of /proc/net/netlink. Empty if it has no such
 // socket.
 std::optional<std::uint64_t> find_zebra_backlog_bytes(const std::string& table);
-// The inode of the listening VTY socket of FRR's bgpd in `table`, the text of /proc/net/unix. It identifies
-// that process.
-std::optional<std::uint64_t> find_bgpd_inode(const std::string& table);
+// The inode of the listening VTY socket of FRR's `daemon` in `table`, the text of /proc/net/unix. It
+// identifies that process.
+std::optional<std::uint64_t> find_daemon_inode(const std::string& table, const std::string& daemon);
 
 // A bgpd that has outlived its zebra keeps the routes that it had then. It connects to a new zebra up to 10 s
 // after that one's start, which cannot report the routes that were removed before it.

@@ -5,6 +5,8 @@ namespace {
 
 constexpr MonotonicNs kFallbackLifetimeNs = 3 * kSecondNs;
 constexpr MonotonicNs kMaxIpSilenceNs = 10 * kSecondNs;
+constexpr MonotonicNs kMaxTagIntervalNs = 50 * kMillisecondNs;  // fence.nft forgets a tag after 300 ms.
+constexpr std::uint64_t kTagOnlySequence = 0;                   // fence.nft does not forward such a probe.
 
 // A queue is the link's, so another kind of probe would only add to it.
 bool needs_other_kind(const port::PathMeter& meter) {
@@ -64,16 +66,20 @@ void RouterPath::send_due_probes(PaddedFrameSender& sender, const RouterAddresse
     next_update_ns_ = now_ns + port::ProbePacer::kIntervalNs;
     update_fallbacks(now_ns);
   }
+  const auto send_probe = [&](Ipv4Address destination, std::uint64_t sequence, std::size_t packet_bytes) {
+    if (destination == own_address) next_tag_ns_ = now_ns + kMaxTagIntervalNs;
+    send_ip_probe(sender, router.mac, own_address, destination,
+                  {{kProbeVersion, kRouterProbe, 0, tag_.attracts_traffic}, htonl(tag_.member_id), sequence},
+                  packet_bytes);
+  };
   const auto send_probes = [&](port::PathMeter& meter, Ipv4Address destination) {
     meter.get_pacer().set_stream_count(stream_count_);
-    while (const std::optional<std::uint64_t> sequence = meter.take_due_probe(now_ns)) {
-      send_ip_probe(
-          sender, router.mac, own_address, destination,
-          {{kProbeVersion, kRouterProbe, 0, tag_.attracts_traffic}, htonl(tag_.member_id), *sequence},
-          port::PathMeter::is_full_size(*sequence) ? mtu : 0);
-    }
+    while (const std::optional<std::uint64_t> sequence = meter.take_due_probe(now_ns))
+      send_probe(destination, *sequence, port::PathMeter::is_full_size(*sequence) ? mtu : 0);
   };
   send_probes(forwarded_, own_address);
+  // A router's limit has slowed the forwarded probes down.
+  if (tag_.member_id != 0 && now_ns >= next_tag_ns_) send_probe(own_address, kTagOnlySequence, 0);
   if (echoed_.meter) send_probes(*echoed_.meter, router.address);
   if (!arp_.meter) return;
   const port::EthernetHeader header = sender.create_header(router.mac);

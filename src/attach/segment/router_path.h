@@ -74,6 +74,7 @@ class RouterPath {
   bool is_routed_;
   std::size_t stream_count_ = 1;
   ProbeTag tag_;
+  MonotonicNs next_tag_ns_ = 0;
   port::PathMeter forwarded_;
   Fallback echoed_;
   Fallback arp_;
