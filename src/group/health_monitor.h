@@ -23,8 +23,10 @@ class HealthMonitor {
                               barrier_age_ns > context_.options.limits.read_lease_ns / 5 * 4;
     context_.has_recent_barrier = barrier_age_ns <= context_.get_handover_timeout_ns();
     // A slow link lengthens the timeout of its own node, which must not excuse that node's delay.
-    const MonotonicNs limit_ns = GroupContext::compute_delay_limit_ns(
-        std::min(context_.election_timeout_ns, context_.median_timeout_ns));
+    // With any timeout, a late node is degraded before it withdraws, as LostReportDetector assumes.
+    const MonotonicNs limit_ns = std::min(GroupContext::compute_delay_limit_ns(std::min(
+                                              context_.election_timeout_ns, context_.median_timeout_ns)),
+                                          context_.options.limits.read_lease_ns / 2);
     if (is_withdrawn || condition.path.is_degraded() ||
         std::max({barrier_age_ns, condition.stall_ns, condition.request_delay_ns}) > limit_ns) {
       context_.health = is_withdrawn ? Health::kWithdrawn : Health::kDegraded;

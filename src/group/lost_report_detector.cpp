@@ -62,9 +62,11 @@ void LostReportDetector::observe_group_clock(bool is_serving) {
 LostReportDetector::Observation LostReportDetector::observe_node(NodeIndex node) const {
   if (node == context_.self) return {/*nonce=*/1, false, true, context_.health, context_.has_fault()};
   const Announcement& state = membership_.get_heartbeat(node).state;
-  return {state.incarnations[node].nonce, state.admission_state == AdmissionState::kStopped,
-          membership_.is_live_member(node) && is_admitted(state.admission_state), state.health,
-          state.has_fault};
+  // The peer timeout grows with the election timeout, but the samples reach back only 1.5 leases.
+  const bool is_answering = membership_.is_live_member(node) && is_admitted(state.admission_state) &&
+                            membership_.get_silence_ns(node) < context_.options.limits.read_lease_ns / 2;
+  return {state.incarnations[node].nonce, state.admission_state == AdmissionState::kStopped, is_answering,
+          state.health, state.has_fault};
 }
 
 void LostReportDetector::track_reports(ReportProgress& progress, const Observation& node,
@@ -107,7 +109,8 @@ void LostReportDetector::watch_peer(WatchedPeer& watched, const Observation& nod
       watched = {};
     } else if (!is_same_run || (!node.is_answering &&
                                 now_ns - watched.answer_ns >= context_.options.limits.read_lease_ns / 2)) {
-      record_failure(std::exchange(watched, {}), /*has_window=*/true);
+      const bool has_window = !watched.has_window_of_last_segment;
+      record_failure(std::exchange(watched, {}), has_window);
     }
   }
   if (!node.is_answering || watched.nonce == 0) watched.late_ns = now_ns;
@@ -128,6 +131,7 @@ void LostReportDetector::watch_lateness(WatchedPeer& watched, const Observation&
   const bool may_have_segments = node.health == Health::kDegraded || node.has_fault;
   if (watched.was_late && may_have_segments) watched.late_ns = now_ns;
   if (node.health > Health::kDegraded) watched.on_time_ns = now_ns;
+  if (node.health != Health::kWithdrawn) watched.has_window_of_last_segment = false;
   if (!watched.was_late) {
     if (now_ns - watched.late_ns >= lease_ns * 3 / 2) watched.failure_ns = watched.late_duration_ns = 0;
     return;
@@ -142,6 +146,7 @@ void LostReportDetector::watch_lateness(WatchedPeer& watched, const Observation&
       (has_better_node || now_ns - *watched.on_time_ns > kMaxReportDelayNs))
     return;
   record_failure(watched, /*has_window=*/watched.failure_ns == 0);
+  watched.has_window_of_last_segment = watched.failure_ns == 0 && !watched.samples.empty();
   watched.failure_ns = now_ns;
   watched.late_duration_ns = 0;
 }

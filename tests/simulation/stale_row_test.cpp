@@ -262,6 +262,33 @@ INSTANTIATE_TEST_SUITE_P(, LostChallengeAckTest,
                          testing::Combine(testing::Values(0, 1),
                                           testing::Values(Side::kOutside, Side::kInside)));
 
+// The parameter is replication.lease_ms.
+class LongElectionTimeoutTest : public StaleRowTest, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  void lose_challenge_ack(const std::function<void(Link&)>& break_link) {
+    world_settings_.election_timeout_ms = GetParam();
+    transitory_timeout_ms_ = 4000;
+    establish_connection();
+    world_.scheduler.run_for(2 * kSecondNs);
+    world_.change_links(1, true, true, break_link);
+    EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+    EXPECT_TRUE(send_segment(Side::kInside, kTcpAck, 1001, 2001, 1));
+  }
+};
+
+TEST_P(LongElectionTimeoutTest, AConnectionSurvivesTheStalledStreamsOfTheStaleNode) {
+  lose_challenge_ack([](Link& link) { link.is_stream_stalled = true; });
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+TEST_P(LongElectionTimeoutTest, AConnectionSurvivesACutAndACrashOfTheStaleNode) {
+  lose_challenge_ack([](Link& link) { link.is_cut = true; });
+  get_process(1).crash();
+  EXPECT_TRUE(is_established_after_idling());
+}
+
+INSTANTIATE_TEST_SUITE_P(, LongElectionTimeoutTest, testing::Values(0, 200, 500, 1000));
+
 TEST_F(StaleRowTest, AHalfClosedConnectionSurvivesTheLossOfItsChallengeAck) {
   establish_connection();
   EXPECT_TRUE(send_segment(Side::kOutside, kTcpFin | kTcpAck, 2001, 1001));
@@ -548,6 +575,24 @@ TEST_F(CrashLoopTest, ThePinsOfOneCrashAfterALongStallStayInAFullQuota) {
   ASSERT_TRUE(has_pinned_row(0));
   world_.scheduler.run_for(30 * kSecondNs);
   EXPECT_TRUE(has_pinned_row(0));
+}
+
+TEST_F(CrashLoopTest, ThePinsOfAFaultStayInAFullQuotaIfItEndsInACrashAfter20Seconds) {
+  transitory_timeout_ms_ = 12'000;
+  start_with_limit(&nat::NatSettings::max_connections_per_subscriber);
+  for (std::uint16_t index = 0; index < kLimit; ++index) ASSERT_TRUE(open_connection(index));
+  run_rounds(1);
+  for (const char* name : {"replay", "worker-0", "worker-1"})
+    get_process(1).stall_tasks(name, 30 * kSecondNs);
+  for (std::uint16_t index = 0; index < kLimit; ++index) {
+    flow_.inside.port = kFirstPort + index;
+    ASSERT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+    if (index == kLimit / 2) world_.scheduler.run_for(20 * kSecondNs);
+  }
+  ASSERT_TRUE(has_pinned_row(0));
+  restart_node(1);
+  world_.scheduler.run_for(30 * kSecondNs);
+  for (std::uint16_t index = 0; index <= kLimit / 2; ++index) EXPECT_TRUE(has_pinned_row(index)) << index;
 }
 
 TEST_F(CrashLoopTest, ANewPrimaryLimitsThePinsWithoutAFurtherCrash) {
