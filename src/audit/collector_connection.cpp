@@ -65,7 +65,12 @@ CollectorConnection::CollectorConnection(const Collector& collector,
   const sockaddr_in address = to_socket_address(*endpoint);
   const int result = connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
   if (errno != EINPROGRESS) check_system_call(result, "connect");
-  if (!wait_until_writable(socket_, kConnectTimeoutNs)) throw std::runtime_error("connect timed out");
+  for (MonotonicNs remaining_ns = kConnectTimeoutNs;
+       !wait_until_writable(socket_, kWritablePollIntervalNs);) {
+    remaining_ns -= kWritablePollIntervalNs;
+    if (remaining_ns <= 0) throw std::runtime_error("connect timed out");
+    if (should_abandon()) throw std::runtime_error("connect was abandoned");
+  }
   encoder_ = collector.create_encoder();
 }
 

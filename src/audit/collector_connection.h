@@ -32,7 +32,7 @@ class CollectorConnection {
   static constexpr MonotonicNs kAcknowledgmentTimeoutNs = 30 * kSecondNs;
   static constexpr MonotonicNs kConnectTimeoutNs = 2 * kSecondNs;
 
-  // The first send reports a refused connection. should_abandon() ends a wait for DNS.
+  // The first send reports a refused connection. should_abandon() ends a wait for DNS or the handshake.
   explicit CollectorConnection(
       const Collector& collector, const std::function<bool()>& should_abandon = [] { return false; });
 

@@ -2,6 +2,9 @@
 
 #include <sys/socket.h>
 
+#include <condition_variable>
+#include <mutex>
+
 #include "base/errors.h"
 #include "base/logging.h"
 #include "base/socket.h"
@@ -12,8 +15,9 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval(50);
 constexpr std::chrono::milliseconds kClosePollInterval(5);
 constexpr std::chrono::milliseconds kRetryInterval(500);
-constexpr MonotonicNs kStopTimeoutNs = 2 * kSecondNs;
-constexpr MonotonicNs kResolutionStopTimeoutNs = 500 * kMillisecondNs;
+// Half of the 2 s in which a node stops. It includes the connection's setup.
+constexpr MonotonicNs kStopTimeoutNs = kSecondNs;
+constexpr MonotonicNs kResolutionStopTimeoutNs = 500 * kMillisecondNs;  // With the TCP handshake.
 // Some servers answer the end of a stream with a RST, within this time. A restarted host does so only once.
 constexpr MonotonicNs kMaxAbortiveCloseNs = 500 * kMillisecondNs;
 // A connection that fails sooner counts as refused.
@@ -54,14 +58,18 @@ void CollectorSender::set_primary(bool is_primary) {
 
 void CollectorSender::run_sender(const std::stop_token& stop_token) {
   configure_thread("export", {});
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any never_notified;
   while (true) {
     const bool is_stopping = stop_token.stop_requested();
     const StepResult result = run_step(stop_token);
     if (result == StepResult::kSent) continue;
     if (result == StepResult::kIdle ? is_stopping : stop_token.stop_requested()) return;
-    std::this_thread::sleep_for(result == StepResult::kFailed ? kRetryInterval
-                                : is_replacing_               ? kClosePollInterval
-                                                              : kPollInterval);
+    const std::chrono::milliseconds interval = result == StepResult::kFailed ? kRetryInterval
+                                               : is_replacing_               ? kClosePollInterval
+                                                                             : kPollInterval;
+    never_notified.wait_for(lock, stop_token, interval, [] { return false; });
   }
 }
 
@@ -135,6 +143,7 @@ bool CollectorSender::run_round(const std::stop_token& stop_token) {
 
 void CollectorSender::open_connection(const std::stop_token& stop_token) {
   connection_.emplace(collector_, [&, start_ns = get_monotonic_ns()] {
+    check_stop_deadline(stop_token);
     return stop_token.stop_requested() && get_monotonic_ns() - start_ns >= kResolutionStopTimeoutNs;
   });
   connection_start_ns_ = clock_.get_monotonic_ns();

@@ -47,7 +47,7 @@ class CollectorSender {
   [[nodiscard]] bool is_closing() const { return closing_.has_value(); }
 
   void set_primary(bool is_primary);
-  // The thread goes on for one socket timeout, to send what is due.
+  // The thread goes on for about 1 s at most, to send what is due.
   void request_stop() { thread_.request_stop(); }
   void wait_until_stopped() { thread_.join(); }
 

@@ -224,6 +224,38 @@ TEST_F(CollectorSenderTest, ExpectedFailureAHangThatEndsRightAfterTheShutdownCou
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_settled()), "is_settled");
 }
 
+// The stop's timeout must leave a node the time to exit within 2 s. Each message takes 50 ms.
+TEST_F(CollectorSenderTest, AStopWaitsOneSecondForACollector) {
+  source_.append_batch({1, 2}, make_allocations(100 * EventEncoder::kMaxEventCount));
+  send_time_ns_ = 50 * kMillisecondNs;
+  const std::jthread collector([&] {
+    FileDescriptor socket;
+    wait_until(
+        [&] { return (socket = FileDescriptor(accept(listener_.get(), nullptr, nullptr))).is_open(); });
+    for (std::string data(1 << 16, '\0'); recv(socket.get(), data.data(), data.size(), 0) > 0;) continue;
+  });
+  const std::stop_source stop_source;
+  stop_source.request_stop();
+  const MonotonicNs start_ns = clock_.now_ns;
+  EXPECT_EQ(sender_.run_step(stop_source.get_token()), CollectorSender::StepResult::kFailed);
+  EXPECT_GE(clock_.now_ns - start_ns, kSecondNs);
+  EXPECT_LE(clock_.now_ns - start_ns, kSecondNs + 2 * send_time_ns_);
+  EXPECT_EQ(count_due_events(source_, cursor_), 100 * EventEncoder::kMaxEventCount + 1);
+}
+
+// A collector that hangs accepts nothing, and its kernel drops SYNs once the accept queue is full.
+TEST_F(CollectorSenderTest, AStopEndsTheWaitForAHandshake) {
+  listen(listener_.get(), 0);
+  const Collector collector{"syslog", to_string(address_), config::ExportTransport::kTcp,
+                            [this] { return std::make_unique<TimedEncoder>(*this); }};
+  const CollectorConnection queued_connection(collector);
+  pollfd descriptor{.fd = listener_.get(), .events = POLLIN};
+  ASSERT_TRUE(wait_for_events({&descriptor, 1}, kHangTimeoutS * kSecondNs));
+  EXPECT_THAT(
+      [&] { const CollectorConnection connection(collector, /*should_abandon=*/[] { return true; }); },
+      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("abandoned")));
+}
+
 TEST_F(CollectorSenderTest, AUdpCollectorsErrorsEndWhenItReturns) {
   const auto create_encoder = [] { return std::make_unique<SyslogEncoder>(config::ExportTransport::kUdp); };
   CollectorSender sender({"syslog", to_string(address_), config::ExportTransport::kUdp, create_encoder},
