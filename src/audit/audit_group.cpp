@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
@@ -92,6 +93,16 @@ std::filesystem::path create_archive(const std::filesystem::path& directory, con
   } while (!std::filesystem::create_directories(archive));
   write_group_label(archive, group);
   return archive;
+}
+
+std::optional<WallTimeMs> parse_archive_time(const std::filesystem::path& directory) {
+  const std::string name = directory.filename();
+  std::int64_t time_ms = 0;
+  if (!name.starts_with(kArchivePrefix) ||
+      std::from_chars(name.data() + kArchivePrefix.size(), name.data() + name.size(), time_ms).ec !=
+          std::errc())
+    return std::nullopt;
+  return WallTimeMs{time_ms};
 }
 
 }  // namespace ftnat::audit

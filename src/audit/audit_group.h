@@ -52,5 +52,7 @@ std::vector<std::filesystem::path> list_group_directories(const std::filesystem:
 // Creates a labeled archive for a group that ended before time_ms, and returns its path.
 std::filesystem::path create_archive(const std::filesystem::path& directory, const AuditGroup& group,
                                      WallTimeMs time_ms);
+// The time_ms of create_archive(). Nothing if `directory` is no archive.
+std::optional<WallTimeMs> parse_archive_time(const std::filesystem::path& directory);
 
 }  // namespace ftnat::audit
