@@ -1,4 +1,6 @@
 // A collector sees each holding begin once and end once, through clean restarts, recoveries and new groups.
+#include <gtest/gtest-spi.h>
+
 #include "audit/audit_cursor.h"
 #include "audit/trail_replay.h"
 #include "tests/audit/export_fixture.h"
@@ -149,6 +151,48 @@ TEST_F(ImpliedReleases, TheEventsOfAConcurrentGroupAreNotExported) {
   bootstrap_group();
   run_branch(10);
   check_collector();
+}
+
+class ForeignArchive : public ImpliedReleases {
+ protected:
+  // These nodes' group serves for 20 s, and again after a stop of a minute. A node's disk has the trail of
+  // another installation, which served from foreign_start_ms after the first start. Returns
+  // the collector's messages, up to the group's last allocation.
+  std::vector<std::string> export_events(WallTimeMs foreign_start_ms) {
+    clock_offset_ms_ = foreign_start_ms;
+    add_batch({{0, 7}});
+    add_batch();
+    record_branch(1, false);
+    bootstrap_group();
+    clock_offset_ms_ = 0;
+    for (int count = 0; count < 20; ++count) add_batch();
+    add_batch({{1, 8}});
+    record_branch(1, false);
+    const std::size_t first = log_.size();
+    clock_offset_ms_ = 60'000;
+    add_batch({{2, 9}});
+    record_branch(first, false);
+    const UdpSyslogCollector collector;
+    EventExporter exporter(collector.get_config());
+    exporter.append({Epoch{log_[1].header.get_branch_id()}, 1}, {});
+    exporter.report_files(list_groups(), /*is_backfilled=*/true);
+    exporter.set_primary(true);
+    std::vector<std::string> messages;
+    while (messages.empty() || messages.back().find("=0.0.0.9 ") == std::string::npos)
+      messages.push_back(collector.receive_messages(1).at(0));
+    return messages;
+  }
+};
+
+TEST_F(ForeignArchive, IsNotExportedIfItsGroupRanBesideTheOwn) {
+  EXPECT_THAT(export_events(10'000),
+              testing::ElementsAre(testing::HasSubstr("=0.0.0.8 "), testing::HasSubstr("=0.0.0.9 ")));
+}
+
+TEST_F(ForeignArchive, ExpectedFailureIsExportedIfItsGroupRanWhileTheOwnWasStopped) {
+  const std::vector<std::string> messages = export_events(40'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(messages, testing::Each(testing::Not(testing::HasSubstr("=0.0.0.7 ")))),
+                          "subscriber=0.0.0.7 ");
 }
 
 TEST_F(ImpliedReleases, ARecoveryEndsTheHoldingsOfItsLostTail) {

@@ -583,6 +583,40 @@ TEST(OperatorTaskTest, ATerminationOvertakesRemovalsThatWaitForTheirRows) {
   EXPECT_EQ(node.rows.get_policy().get_static_mappings().size(), 1U);
 }
 
+// Without the bug, a forward with other endpoints would be in force within a few steps.
+TEST(OperatorTaskTest, ExpectedFailureAnAddedForwardWaitsForTheRowsOfARemovedOne) {
+  Primary node;
+  node.is_sweeping = true;
+  node.executor.set_durable_batch(kMaxBatchIndex);
+  const auto add_forward = [&](std::uint16_t port) {
+    return node.operator_task.change_port_forwards([=](const nat::NatState& /*state*/, GroupTimeMs /*now*/,
+                                                       std::vector<nat::StaticMapping>& forwards) {
+      forwards.push_back(
+          {packet::Protocol::kUdp, {LogNode::kSubscriberAddress, port}, {LogNode::kExternalAddress, port}});
+    });
+  };
+  // Of an addition that follows the removal of the forwards below port 600.
+  const auto measure_addition_ns = [&](std::uint16_t port) {
+    const MonotonicNs start_ns = node.clock.now_ns;
+    auto removal = node.operator_task.remove_port_forwards(
+        [](const nat::NatState& /*state*/, GroupTimeMs /*now*/, std::vector<nat::StaticMapping>& forwards) {
+          std::erase_if(forwards,
+                        [](const nat::StaticMapping& forward) { return forward.external.port < 600; });
+        },
+        node.operator_task.get_epoch());
+    EXPECT_EQ(node.run_request(add_forward(port)), "");
+    const MonotonicNs duration_ns = node.clock.now_ns - start_ns;
+    EXPECT_EQ(node.run_request(std::move(removal)), "");
+    return duration_ns;
+  };
+  ASSERT_EQ(node.run_request(add_forward(500)), "");
+  EXPECT_LT(measure_addition_ns(600), kSecondNs / 2) << "the removed forward has no connection";
+  ASSERT_EQ(node.run_request(add_forward(501)), "");
+  node.send_packet(501);
+  const MonotonicNs duration_ns = measure_addition_ns(601);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_ns, kSecondNs), "duration_ns");
+}
+
 TEST(OperatorTaskTest, ConsecutiveRemovalsShareOneWaitForTheirRows) {
   Primary node;
   node.is_sweeping = true;

@@ -1,4 +1,6 @@
 // A node whose index or traffic counter has a memory error fetches the state.
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
@@ -15,8 +17,11 @@ enum class Corruption : std::uint8_t {
   kConnectionCount,
   kPortCount,
   kTcpPort,
+  kAddressBlockCount,
+  kTableCount,
   kHostIndex,
   kHostReferenceCount,
+  kNonzeroHostReferenceCount,
   kPrefixIndex
 };
 
@@ -72,6 +77,17 @@ class IndexCheckTest : public MemberTest,
         return flip_bits(state.pool.locate_tcp_bitmap(state.pool.get_port_group(
                              state.get_policy().find_block(external), external.port)),
                          0, 1);
+      case Corruption::kAddressBlockCount: {
+        const std::uint32_t address_index = state.get_policy().find_address_index(external.address).value();
+        return flip_bits(&state.pool.addresses.get_derived(address_index).owned_block_count, 0, 0x10);
+      }
+      case Corruption::kTableCount:
+        state.slots.record_change(0, slot, /*is_used=*/true);
+        ASSERT_EQ(state.slots.get_used_count(), 2U);
+        return;
+      case Corruption::kNonzeroHostReferenceCount:
+        state.bindings.get_reference_count(host_slot) += 2;
+        return;
       case Corruption::kHostIndex:
         state.bindings.prefixes.get_derived(prefix_slot).host_count.add();
         return state.bindings.unlink_host(host_slot, state.bindings.hosts.load(host_slot).row, prefix_slot);
@@ -86,34 +102,40 @@ class IndexCheckTest : public MemberTest,
       }
     }
   }
+  // Starts the group of the parameters, whose only connection is then kFlow's.
+  void open_connection() {
+    const auto [corruption, node, is_cold] = GetParam();
+    WorldSettings world_settings{.max_replay_ns = is_cold ? 16 * kMillisecondNs : 0};
+    world_settings.filtering = nat::Filtering::kEndpointIndependent;
+    world_settings.has_ipv6 = corruption >= Corruption::kHostIndex;
+    world_settings.row_check_interval_ms = 100;
+    world_settings.compares_digests = false;  // That checker would report the corruption first.
+    start_group(world_settings);
+    world_.is_traffic_paused = true;
+    world_.scheduler.run_for(4 * kSecondNs);  // No other row then changes the corrupted index.
+    nat::NatSettings settings = get_process(0).get_components().state.get_policy().get_settings();
+    settings.timeouts.udp_ms = 100'000;
+    get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
+    world_.scheduler.run_for(kSecondNs);
+    world_.stray_node = 0;
+    Flow flow = kFlow;
+    if (world_settings.has_ipv6) flow.inside.address = make_alias(1, 1);
+    world_.send_packet({flow,
+                        Side::kInside,
+                        {.protocol = flow.protocol, .source = flow.inside, .destination = flow.remote}});
+    world_.scheduler.run_for(3 * kSecondNs);
+  }
 
   static constexpr Flow kFlow{packet::Protocol::kUdp, {kInsidePrefix.address, 6000}, {{0xC6130001}, 80}};
 };
 
 TEST_P(IndexCheckTest, OnlyTheCorruptedNodeFetches) {
-  const auto [corruption, node, is_cold] = GetParam();
-  WorldSettings world_settings{.max_replay_ns = is_cold ? 16 * kMillisecondNs : 0};
-  world_settings.filtering = nat::Filtering::kEndpointIndependent;
-  world_settings.has_ipv6 = corruption >= Corruption::kHostIndex;
-  world_settings.row_check_interval_ms = 100;
-  world_settings.compares_digests = false;  // That checker would report the corruption first.
-  start_group(world_settings);
-  world_.is_traffic_paused = true;
-  world_.scheduler.run_for(4 * kSecondNs);  // No other row then changes the corrupted index.
-  nat::NatSettings settings = get_process(0).get_components().state.get_policy().get_settings();
-  settings.timeouts.udp_ms = 100'000;
-  get_process(0).change_settings(settings, [](const auto& refusal) { EXPECT_EQ(refusal, std::nullopt); });
-  world_.scheduler.run_for(kSecondNs);
-  world_.stray_node = 0;
-  Flow flow = kFlow;
-  if (world_settings.has_ipv6) flow.inside.address = make_alias(1, 1);
-  world_.send_packet(
-      {flow, Side::kInside, {.protocol = flow.protocol, .source = flow.inside, .destination = flow.remote}});
-  world_.scheduler.run_for(3 * kSecondNs);
+  const NodeIndex node = std::get<NodeIndex>(GetParam());
+  open_connection();
   auto expected_counts = world_.fetch_counts;
   ++expected_counts[node];
   world_.corrupted_node = node;
-  corrupt_state(get_process(node).get_components().state, corruption);
+  corrupt_state(get_process(node).get_components().state, std::get<Corruption>(GetParam()));
   ASSERT_TRUE(world_.run_until([&] { return world_.fetch_counts == expected_counts; }, 5 * kSecondNs,
                                kMillisecondNs));
   ASSERT_TRUE(world_.run_until([&] { return world_.is_protected(); }, 5 * kSecondNs));
@@ -137,6 +159,25 @@ INSTANTIATE_TEST_SUITE_P(Nat64, IndexCheckTest,
 INSTANTIATE_TEST_SUITE_P(Cold, IndexCheckTest,
                          testing::Combine(testing::Values(Corruption::kMapping), testing::Values(0, 1),
                                           testing::Values(true)));
+
+using UncheckedCountTest = IndexCheckTest;
+
+TEST_P(UncheckedCountTest, ExpectedFailureTheCorruptedNodeDoesNotFetch) {
+  const NodeIndex node = std::get<NodeIndex>(GetParam());
+  open_connection();
+  const auto initial_counts = world_.fetch_counts;
+  world_.corrupted_node = node;
+  corrupt_state(get_process(node).get_components().state, std::get<Corruption>(GetParam()));
+  const bool has_fetched =
+      world_.run_until([&] { return world_.fetch_counts != initial_counts; }, 5 * kSecondNs, kMillisecondNs);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_fetched), "has_fetched");
+}
+
+INSTANTIATE_TEST_SUITE_P(Hot, UncheckedCountTest,
+                         testing::Combine(testing::Values(Corruption::kAddressBlockCount,
+                                                          Corruption::kTableCount,
+                                                          Corruption::kNonzeroHostReferenceCount),
+                                          testing::Values(1), testing::Values(false)));
 
 }  // namespace
 }  // namespace ftnat::simulation

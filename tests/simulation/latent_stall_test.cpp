@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/member_fixture.h"
 
 namespace ftnat::simulation {
@@ -52,6 +54,34 @@ TEST_F(LatentStallTest, APrimaryWhoseResetScanStallsInItsBurstHandsOverWithoutAn
     if (is_in_burst) return;
   }
   ADD_FAILURE() << "no scan has stalled within its burst";
+}
+
+// The handover needs the mutex that the thread holds. Each attempt stalls it at another point of a command.
+TEST_F(LatentStallTest, ExpectedFailureAnOperatorThreadThatStallsInAnInputCostsAnElection) {
+  start_group({.log_bytes = 4 << 20});
+  constexpr MonotonicNs kStallNs = 2 * kSecondNs;
+  constexpr MonotonicNs kMaxHandoverNs = 4 * kMillisecondNs;
+  const auto measure_handover_ns = [&](bool has_command) {
+    wait_for_protection(world_);
+    Process& stalled = *world_.find_primary();
+    if (has_command) {
+      stalled.stall_tasks_at_any_step("operator", kStallNs);
+      const packet::FlowKey key{.local_address = kInsidePrefix.address, .protocol = packet::Protocol::kUdp};
+      stalled.get_components().operator_task.terminate_connections(
+          std::vector<primary::ConnectionKey>(200, {key}));
+    } else {
+      stalled.stall_tasks("operator", kStallNs);
+    }
+    const MonotonicNs delay_ns = measure_commit_delay(world_, kStallNs);
+    EXPECT_NE(world_.find_primary(), &stalled);
+    return delay_ns;
+  };
+  EXPECT_LE(measure_handover_ns(/*has_command=*/false), kMaxHandoverNs);
+  MonotonicNs delay_ns = 0;
+  for (int attempt = 0; attempt < 50 && delay_ns <= kMaxHandoverNs; ++attempt)
+    delay_ns = measure_handover_ns(/*has_command=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_ns, kMaxHandoverNs), "delay_ns");
+  wait_for_protection(world_);
 }
 
 // Each fetch stalls the streams at another point, until one of them has claimed a range of slots.
