@@ -14,4 +14,4 @@
 - **Options not built.** Holding back the whole file would delay deny rules and the removal of forwards. Ending the host's connections would do what a group's reload does only when asked.
 - **Tests.** `AwaitedPoolTest.APoolKeepsItsLastAddressAlthoughTheFileMovesOrExcludesIt`, `AwaitedPoolTest.AStaticMappingStaysUntilItsReplacementHasItsAddress` and
   `AddressPlannerTest.ARevertedFileKeepsARevokedAddressOnlyIfItIsStillActive`.
-- **Cost.** In that time a new exclusion waits too, and dropped addresses do not begin to drain. A mapping without a predecessor is still refused if its host opens a connection during the wait, as it is if the host had one before.
+- **Cost.** In that time a new exclusion waits too, and dropped addresses do not begin to drain. A mapping without a predecessor was still refused if its host opened a connection during the wait, which [a later fix](reassigned-static-port-blocks-shard.md) ended.

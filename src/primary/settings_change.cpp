@@ -149,12 +149,22 @@ bool SettingsChange::release_conflicting_blocks(MonotonicNs now_ns) {
   return is_complete;
 }
 
+bool SettingsChange::has_awaited_address(const nat::StaticMapping& mapping) const {
+  if (!version_) return false;
+  const nat::SettingsVersion& previous = previous_policy_->get_data().version;
+  if (version_->file_version == previous.file_version && *version_ > previous) return true;
+  // The shard may skip the incomplete settings of this file.
+  return std::ranges::none_of(
+      previous_policy_->get_settings().external_prefixes,
+      [&](const Ipv4Prefix& prefix) { return prefix.contains(mapping.external.address); });
+}
+
 bool SettingsChange::start_mapping_removal() {
   if (mapping_removal_) return false;
   const nat::Policy& policy = *policy_batch_.policy;
   std::vector<nat::StaticMapping> displacing_mappings = policy.get_data().added_mappings;
   std::erase_if(displacing_mappings, [this](const nat::StaticMapping& mapping) {
-    return !ends_connections_ && !mapping.is_static_address();
+    return !ends_connections_ && !mapping.is_static_address() && !has_awaited_address(mapping);
   });
   writer_.run_operator_inputs(epoch_, [&](nat::Executor& /*executor*/, GroupTimeMs /*now*/) {
     const auto has_rows = std::bind_front(nat::has_inside_endpoint_rows, std::cref(rows_));

@@ -49,6 +49,9 @@ class SettingsChange final : public OperatorChange {
   bool prepare_indexes();
   // Returns false, and must be repeated, if the operator's stream is full.
   bool release_conflicting_blocks(MonotonicNs now_ns);
+  // Whether a fleet has only now granted the address of this added mapping. Its inside endpoints may have
+  // opened dynamic mappings meanwhile, which it then displaces.
+  [[nodiscard]] bool has_awaited_address(const nat::StaticMapping& mapping) const;
   // The workers are paused. Returns false if no removed or displacing static mapping has rows.
   bool start_mapping_removal();
   // Returns whether the policy batch is in the log, and then installs the policy.

@@ -33,7 +33,7 @@ inline NatSettings restrict_to_addresses(NatSettings settings, const AddressSet&
 NatSettings keep_running_pools(NatSettings settings, const NatSettings& running, const AddressSet& retained);
 
 // Adds the static mappings of `running` that those of `awaited` will replace, unless `settings` has another
-// use for their ports. Otherwise their hosts would open dynamic connections, which block the replacement.
+// use for their ports. Otherwise their hosts would open dynamic connections, which the replacement ends.
 // Only the inside of `awaited` is read.
 void keep_replaced_mappings(NatSettings& settings, const NatSettings& running,
                             const std::vector<StaticMapping>& awaited);
