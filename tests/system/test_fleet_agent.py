@@ -131,14 +131,16 @@ def test_a_primary_keeps_its_routes_and_follows_the_file_without_a_working_disk(
 def test_an_agent_without_etcd_and_free_space_announces_its_groups_new_address(fleet):
     status = fleet.get_status()
     machines = get_machines(status, "s0")
+    # Before the crash, so that no slot is left for a replacement however long the command takes.
+    (spare,) = set(status["machines"]) - set(machines)
+    fleet.run_command("drain", spare)
+    status = fleet.wait_for_balance(spare)
     machine = next(name for name in machines if status["machines"][name]["primary_count"] == 0)
     kill_machine(fleet, machine)
     for name in ("ftnat.toml.tmp", "ftnat.key.tmp"):
         (fleet.data_directory / machine / "s0" / name).symlink_to("/dev/full")
     (fleet.directory / "isolated.toml").write_text((fleet.directory / "fleet.toml").read_text().replace(
         ':23790"]', ':23799"]\nkey_file = "fleet.key"\ndata_directory = "fleet-data"'))
-    # No slot is left for a replacement.
-    fleet.run_command("drain", *set(status["machines"]) - set(machines))
     edit_file(fleet, '"198.18.0.0/30"', '"198.18.0.0/30", "198.18.1.1/32"')
     fleet.run_command("apply")
     # After `apply`, which could not end if this agent's node won an election.
