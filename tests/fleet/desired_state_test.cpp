@@ -1,5 +1,6 @@
 #include "fleet/desired_state.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -167,6 +168,25 @@ TEST(FleetCopy, StandsInForALocalFileThatIsInvalidOutsideItsFleetTable) {
   EXPECT_EQ(find_copy_origin(copy, {}, fleet, /*has_members=*/false), CopyOrigin::kUnknown);
   replace_file(path, text + "fleet.misspelt_key = 1\n");
   EXPECT_THROW(load_fleet_or_copy(path, "copy"), InputError);
+}
+
+TEST(FleetCopy, ExpectedFailureItDoesNotStandInForAFileWithASyntaxError) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "fleet.toml";
+  const std::string text = "machine = [{name = 'm', host = '192.0.2.1'}]\n";
+  const DesiredState copy{std::make_shared<Fleet>(parse_fleet(text, path)), 1};
+  save_desired_state(copy.fleet->local.data_directory / "copy", copy);
+  replace_file(path, text + "nat.filtering = 'address_dependent\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(load_fleet_or_copy(path, "copy")), "fleet.toml");
+}
+
+// Nothing reads etcd's placement while its file does not parse.
+TEST(FleetCopy, ExpectedFailureALaterReleasesValueMakesAStoredFileUnreadable) {
+  const std::string text = "machine = [{name = 'm', host = '192.0.2.1'}]\n";
+  EXPECT_NO_THROW(parse_fleet(text + "nat.later_key = 'later_mode'\n", "fleet.toml", FileUse::kStored));
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NO_THROW(parse_fleet(text + "nat.filtering = 'later_mode'\n", "fleet.toml", FileUse::kStored)),
+      "filtering");
 }
 
 // Calls `check` with each digit of the file changed to another digit.
