@@ -150,6 +150,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A fleet's identity, full disks and restarts](fleet-identity-and-disks.md)
 - [Which of a fleet's files wins](fleet-file-authority.md)
 - [When a fleet's status trusts a report](fleet-report-trust.md)
+- [Retired members' connection records](retired-connection-records.md)
 - [Routed shards in a fleet](routed-fleet.md)
 - [The fleet's load scripts on new seeds](fleet-load-runs.md)
 - [A fleet in three sites](fleet-in-three-sites.md)

@@ -9,4 +9,4 @@
   A group's nodes do not copy, since the manual's replacement has a step for it, and a returning node's disk is busy enough.
 - **Test.** `ConnectionRecordCopy.*`, `FleetPlanner.MovesAMemberOnlyOnceItsPeersHaveItsConnectionRecords`, and the script, now a regression test.
 - **Cost.** A replacement copies up to `max_connection_records_mb`, in synced chunks of 2 MiB with a pause as long as each took, and the shard's next drain waits for that. It was not measured at that size.
-- **Remains.** A member of 0.5.0 sends nothing, so an upgrade from it by drains still strands its records. `retired/` keeps its copy until the operator deletes it, as it does the audit trail.
+- **Remains.** A member of 0.5.0 sends nothing, so an upgrade from it by drains stranded its records until [a later fix](fleet-upgrade-strands-connection-records.md). `retired/` keeps its copy until the operator deletes it, as it does the audit trail.

@@ -39,6 +39,9 @@ void AdminCommands::set_peer_addresses(const nlohmann::json& request,
     if (index == node_.get_index()) continue;
     node_.get_network().set_peer_address(index, nodes.at(index).host, nodes.at(index).port);
     const std::scoped_lock lock(nodes_mutex_);
+    // Each member of a fleet has a data directory of its own.
+    if (is_fleet_member_ && nodes_[index].data_directory != nodes.at(index).data_directory)
+      node_.request_record_copy(index);
     nodes_[index] = nodes.at(index);
   }
   const config::Config& running = node_.get_config();

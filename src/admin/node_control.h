@@ -92,6 +92,8 @@ class NodeControl {
   virtual group::MemberStatus recover(std::optional<NodeIndex> source) = 0;
 
   [[nodiscard]] virtual const audit::ConnectionStore& get_connection_store() const = 0;
+  // See audit::ConnectionBackfill::request_copy().
+  virtual void request_record_copy(NodeIndex peer) = 0;
   [[nodiscard]] virtual datapath::Diagnostics& get_diagnostics() = 0;
   [[nodiscard]] virtual primary::OperatorTask& get_operator_task() = 0;
 

@@ -84,20 +84,14 @@ std::vector<std::uint8_t> read_record_chunk(const ConnectionStore& store, const 
   return {};
 }
 
-// The offset and the batches of the first damaged block of a file that should have `batches`, or else its
-// size.
-std::pair<std::uint64_t, std::optional<BatchRange>> find_damaged_block(const std::filesystem::path& path,
-                                                                       BatchRange batches) {
+// Whether the file has intact blocks up to last_batch.
+bool is_record_file_intact(const std::filesystem::path& path, BatchIndex last_batch) {
   const ConnectionFileReader reader(path);
-  std::uint64_t intact_bytes = 0;
-  for (const auto& [offset, header] : reader.list_blocks()) {
-    ConnectionBlock block;
-    if (!reader.read_block(offset, header, block))
-      return {offset, BatchRange{batches.branch_id, batches.first, header.batches.last}};
-    intact_bytes += header.get_block_bytes();
-    batches.first = header.batches.last + 1;
-  }
-  return {intact_bytes, batches.first <= batches.last ? std::optional(batches) : std::nullopt};
+  const auto blocks = reader.list_blocks();
+  ConnectionBlock block;
+  return !blocks.empty() && blocks.back().second.batches.last == last_batch &&
+         std::ranges::all_of(
+             blocks, [&](const auto& entry) { return reader.read_block(entry.first, entry.second, block); });
 }
 
 BatchSet parse_batch_ranges(Bytes reply) {
@@ -129,7 +123,7 @@ void serve_connection_records(peer::BlockingChannel& channel, ConnectionStore& s
 ConnectionBackfill::ConnectionBackfill(ConnectionStore& store, const std::vector<NodeIndex>& peers,
                                        ChannelFactory open_channel)
     : store_(store), open_channel_(std::move(open_channel)) {
-  for (const NodeIndex peer : peers) peers_[peer].is_pending = true;
+  for (const NodeIndex peer : peers) request_copy(peer);
 }
 
 ConnectionBackfill::~ConnectionBackfill() { stop_source_.request_stop(); }
@@ -158,12 +152,15 @@ std::vector<std::uint8_t> ConnectionBackfill::send_request(NodeIndex peer, const
 }
 
 void ConnectionBackfill::copy_from_peer(NodeIndex peer) {
-  std::optional<BatchSet>& remaining = peers_[peer].remaining_batches;
+  PeerProgress& progress = peers_[peer];
+  std::optional<BatchSet>& remaining = progress.remaining_batches;
   while (store_.has_listed_files() && is_peer_pending(peer)) {
+    const std::uint64_t copy_count = progress.requested_copy_count;
+    if (std::exchange(progress.started_copy_count, copy_count) != copy_count) remaining.reset();
     const BatchSet listed = parse_batch_ranges(send_request(peer, {}));
     remaining = (remaining.value_or(listed) & listed) - store_.list_accepted_batches() - copied_batches_;
     if (remaining->is_empty()) {
-      peers_[peer].is_pending = false;
+      progress.finished_copy_count = copy_count;
       return;
     }
     // The newest come first, in case the space ends. Unconfirmed batches have the highest branch IDs.
@@ -174,21 +171,20 @@ void ConnectionBackfill::copy_from_peer(NodeIndex peer) {
     const auto segment = load_unaligned<Segment>(reply.data());
     if (!BatchSet(segment.batches).contains(missing.get_last())) return;
     if (!store_.has_space_for(segment.size_bytes, segment.start_ms)) {
+      // The peer stays pending, so that no drain retires the last copy.
+      if (store_.has_space_for(segment.size_bytes, segment.start_ms, /*ignores_retired_records=*/true))
+        throw std::runtime_error("the retired*/connections directories of this machine take the space");
       log_warning("there is no space for the peers' older connection records");
       store_.report_omitted_records(segment.record_count);
-      peers_[peer].is_pending = false;
+      progress.finished_copy_count = copy_count;
       return;
     }
-    BatchRange finished = segment.batches;
-    // The blocks after a damaged one are the next segment, unless that must begin before it again.
-    if (const auto damaged = segment.size_bytes == 0 ? std::nullopt : copy_segment(peer, segment);
-        damaged && !(*remaining & BatchSet(*damaged)).is_empty())
-      finished.last = damaged->last;
-    remaining->remove_range(finished);
+    if (segment.size_bytes != 0) copy_segment(peer, segment);
+    remaining->remove_range(segment.batches);
   }
 }
 
-std::optional<BatchRange> ConnectionBackfill::copy_segment(NodeIndex peer, const Segment& segment) {
+void ConnectionBackfill::copy_segment(NodeIndex peer, const Segment& segment) {
   const std::filesystem::path& directory = store_.get_directory();
   std::filesystem::create_directories(directory);
   const std::filesystem::path path = directory / kPartialCopyName;
@@ -198,7 +194,7 @@ std::optional<BatchRange> ConnectionBackfill::copy_segment(NodeIndex peer, const
     const std::vector<std::uint8_t> chunk = send_request(peer, request);
     if (chunk.size() != std::min(request.segment.size_bytes, kRecordChunkBytes)) {
       std::filesystem::remove(path);
-      return segment.batches;
+      return;
     }
     write_all(file, chunk, path);
     check_system_call(fdatasync(file.get()), "fdatasync");
@@ -208,23 +204,64 @@ std::optional<BatchRange> ConnectionBackfill::copy_segment(NodeIndex peer, const
     const MonotonicNs pause_ns = std::min(get_monotonic_ns() - start_ns, kMaxChunkPauseNs);
     std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns.get_value()));
   }
-  const auto [intact_bytes, damaged] = find_damaged_block(path, segment.batches);
-  BatchRange batches = segment.batches;
-  if (damaged) {
-    log_error("a peer's connection records of batches {} to {} are damaged", damaged->first, damaged->last);
-    if (intact_bytes == 0) {
-      std::filesystem::remove(path);
-      return damaged;
+  if (is_record_file_intact(path, segment.batches.last))
+    return publish_file(path, {segment.start_ms, segment.batches});
+  log_error("a peer's connection records of batches {} to {} are partly damaged", segment.batches.first,
+            segment.batches.last);
+  // The reader keeps the file open.
+  const ConnectionFileReader reader(path);
+  std::filesystem::remove(path);
+  store_intact_blocks(reader, segment.start_ms, *peers_[peer].remaining_batches);
+}
+
+void ConnectionBackfill::store_intact_blocks(const ConnectionFileReader& reader, WallTimeMs start_ms,
+                                             const BatchSet& missing_batches) {
+  const std::filesystem::path path = store_.get_directory() / kPartialCopyName;
+  FileDescriptor file;
+  BatchRange batches;
+  const auto finish_file = [&] {
+    if (!file.is_open()) return;
+    check_system_call(fdatasync(std::exchange(file, {}).get()), "fdatasync");
+    publish_file(path, {start_ms, batches});
+  };
+  // Null if the last list is damaged. A lookup then takes every subscriber for unlogged.
+  std::shared_ptr<const UnloggedRanges> unlogged_ranges;
+  for (const auto& [offset, header] : reader.list_blocks()) {
+    ConnectionBlock block{.context = header.get_context()};
+    std::vector<std::uint8_t> bytes(header.get_block_bytes());
+    const bool is_intact =
+        reader.read_block(offset, header, block) && reader.read_bytes(offset, bytes.data(), bytes.size());
+    if (block.context.lists_unlogged_ranges)
+      unlogged_ranges =
+          is_intact ? std::make_shared<const UnloggedRanges>(block.extract_unlogged_ranges()) : nullptr;
+    if (!is_intact || (missing_batches & BatchSet(header.batches)).is_empty()) {
+      finish_file();
+      continue;
     }
-    std::filesystem::resize_file(path, intact_bytes);
-    check_system_call(fdatasync(file.get()), "fdatasync");
-    batches.last = damaged->first - 1;
+    if (!file.is_open()) {
+      file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC, 0640);
+      batches = header.batches;
+      // A file cannot begin with a block that depends on an earlier one's list.
+      if (unlogged_ranges && block.context.has_unlogged_subscribers && !block.context.lists_unlogged_ranges) {
+        block.unlogged_ranges = unlogged_ranges;
+        block.append_unlogged_ranges();
+        bytes.clear();
+        block.encode(bytes);
+      }
+    }
+    write_all(file, bytes, path);
+    batches.last = header.batches.last;
   }
-  std::filesystem::rename(path, directory / ConnectionFileName{segment.start_ms, batches}.format());
+  finish_file();
+}
+
+void ConnectionBackfill::publish_file(const std::filesystem::path& path, const ConnectionFileName& name) {
+  const std::filesystem::path& directory = store_.get_directory();
+  const std::uint64_t size_bytes = std::filesystem::file_size(path);
+  std::filesystem::rename(path, directory / name.format());
   check_system_call(fsync(open_file(directory, O_RDONLY | O_DIRECTORY).get()), "fsync");
-  store_.report_added_file(intact_bytes);
-  copied_batches_.add_range(batches);
-  return damaged;
+  store_.report_added_file(size_bytes);
+  copied_batches_.add_range(name.batches);
 }
 
 }  // namespace ftnat::audit

@@ -1,5 +1,5 @@
-// Copies the connection records that a node lacks from its peers, once after each start, so that the
-// records outlast the replacement of every machine.
+// Copies the connection records that a node lacks from its peers, once after each start and after each
+// replacement of a fleet's member, so that the records outlast the replacement of every machine.
 //
 // Each channel carries one request and one reply, so the requester uses its disk only between channels. It
 // lists a peer's batches, asks for the *segment* that has the newest one that it lacks, reads that in chunks,
@@ -36,22 +36,32 @@ class ConnectionBackfill {
   // the peer or the disk fails; the next call continues.
   void copy_from_peer(NodeIndex peer);
   // Whether that peer may have records that this node lacks and has room for. Any thread may call it.
-  [[nodiscard]] bool is_peer_pending(NodeIndex peer) const { return peers_[peer].is_pending; }
+  [[nodiscard]] bool is_peer_pending(NodeIndex peer) const {
+    return peers_[peer].finished_copy_count != peers_[peer].requested_copy_count;
+  }
+  // For a peer that has been replaced, and may have brought records along. Any thread may call it.
+  void request_copy(NodeIndex peer) { ++peers_[peer].requested_copy_count; }
 
   struct Request;
   struct Segment;
 
  private:
   struct PeerProgress {
-    std::atomic<bool> is_pending = false;
+    std::atomic<std::uint64_t> requested_copy_count{0};
+    std::atomic<std::uint64_t> finished_copy_count{0};
+    std::uint64_t started_copy_count = 0;
     std::optional<BatchSet> remaining_batches;  // Of its first list.
     RetriedStep step{"copy of connection records"};
   };
 
   std::vector<std::uint8_t> send_request(NodeIndex peer, const Request& request);
-  // Stores it up to its first damaged block, whose batches it returns. Those are all of its batches if the
-  // peer cannot read it.
-  std::optional<BatchRange> copy_segment(NodeIndex peer, const Segment& segment);
+  // Omits its damaged blocks, and stores nothing if the peer cannot read it.
+  void copy_segment(NodeIndex peer, const Segment& segment);
+  // Each run of consecutive intact blocks with some of missing_batches becomes a file.
+  void store_intact_blocks(const ConnectionFileReader& reader, WallTimeMs start_ms,
+                           const BatchSet& missing_batches);
+  // Renames the synced file at `path` to `name`.
+  void publish_file(const std::filesystem::path& path, const ConnectionFileName& name);
 
   ConnectionStore& store_;
   const ChannelFactory open_channel_;

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include "audit/audit_timeline.h"
+#include "audit/retired_records.h"
 #include "base/errors.h"
 #include "base/files.h"
 
@@ -286,6 +287,8 @@ void ConnectionStore::list_files() {
       ++statistics_.read_error_count;
     }
   };
+  if (!has_listed_files_ && !options_.shard_directory.empty())
+    try_reading([&] { adopt_retired_records(options_.shard_directory, options_.directory); });
   std::vector<ConnectionFileName> names;
   try_reading([&] { names = list_connection_files(options_.directory); });
   std::deque<StoredFile> files;
@@ -315,8 +318,11 @@ void ConnectionStore::list_files() {
   has_listed_files_ = true;
 }
 
-bool ConnectionStore::has_space_for(std::uint64_t size_bytes, WallTimeMs start_ms) const {
-  const std::filesystem::space_info space = options_.read_disk_space(options_.directory.parent_path());
+bool ConnectionStore::has_space_for(std::uint64_t size_bytes, WallTimeMs start_ms,
+                                    bool ignores_retired_records) const {
+  std::filesystem::space_info space = options_.read_disk_space(options_.directory.parent_path());
+  if (ignores_retired_records && !options_.shard_directory.empty())
+    space.available += count_machine_retired_record_bytes(options_.shard_directory.parent_path());
   const auto fits = [&](std::uint64_t kept_bytes, std::uint64_t removed_bytes) {
     return kept_bytes + size_bytes <= options_.max_bytes &&
            get_kept_free_bytes(space) + size_bytes <= space.available + removed_bytes;

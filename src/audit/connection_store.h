@@ -1,8 +1,8 @@
 // Writes a node's connection records to its own files, and removes the oldest ones.
 //
 // Every node derives the records from the committed batches, and what one lacks after a crash, another has.
-// Look-ups and the export merge them, so a node copies files only at a start (ConnectionBackfill). A slow or
-// full disk leaves a gap, and delays nothing.
+// Look-ups and the export merge them, so a node copies files only from time to time (ConnectionBackfill). A
+// slow or full disk leaves a gap, and delays nothing.
 #pragma once
 
 #include <deque>
@@ -17,6 +17,8 @@ namespace ftnat::audit {
 
 struct ConnectionStoreOptions {
   std::filesystem::path directory;
+  // Only in a fleet. The first listing takes over the retired members' files (audit/retired_records.h).
+  std::filesystem::path shard_directory;
   WallTimeMs retention_ms{INT64_MAX};
   std::uint64_t max_bytes = UINT64_MAX;                 // Of all files.
   std::size_t max_queued_count = std::size_t{1} << 22;  // Of the records that wait for the disk.
@@ -80,8 +82,9 @@ class ConnectionStore {
   // The next write_blocks() lists the directory again.
   void report_added_file(std::uint64_t size_bytes) { unlisted_bytes_ += size_bytes; }
   // Whether the limits would keep a further file, at the cost of only older ones. It alone waits for the
-  // disk.
-  [[nodiscard]] bool has_space_for(std::uint64_t size_bytes, WallTimeMs start_ms) const;
+  // disk. With ignores_retired_records, the space of the machine's retired members' records counts as free.
+  [[nodiscard]] bool has_space_for(std::uint64_t size_bytes, WallTimeMs start_ms,
+                                   bool ignores_retired_records = false) const;
   // They were not added, for lack of that space.
   void report_omitted_records(std::uint64_t count) { statistics_.removed_early_count += count; }
   [[nodiscard]] BatchSet list_written_batches() const;

@@ -54,8 +54,8 @@ class Planner {
                                std::ranges::none_of(groups_, [](const Group& group) {
                                  return group.placement.switchover_epoch != 0;
                                });
-    if (may_rebalance && fleet_.controller.rebalance_members &&
-        std::ranges::all_of(groups_, &Group::is_idle)) {
+    if (may_rebalance && std::ranges::all_of(groups_, &Group::is_idle) && !fetch_stranded_records() &&
+        fleet_.controller.rebalance_members) {
       balance_members();
     }
     balance_primaries(may_rebalance);
@@ -246,6 +246,23 @@ class Planner {
     if (can_move(group, index) && state_.drains.contains(group.get_machine(index))) {
       start_copy(group, index, find_targets(group, index));
     }
+  }
+
+  // Moves one member to a machine that has stranded connection records of its shard. Returns whether it has.
+  bool fetch_stranded_records() {
+    for (const auto& [machine, shards] : state_.stranded_record_shards) {
+      if (shards.empty() || timers_.avoided_machines.contains(machine)) continue;
+      for (Group& group : groups_) {
+        for (NodeIndex index = 0; shards.contains(group.name) && index < kGroupSize; ++index) {
+          if (can_move(group, index) &&
+              std::ranges::count(allocator_.find_replacements(group.name, index), machine) != 0 &&
+              start_copy(group, index, {machine})) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   // Whether `target` with one more member is loaded no more than `source` with one fewer.

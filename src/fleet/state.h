@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/types.h"
@@ -153,6 +154,8 @@ struct FleetState {
   std::map<std::string, Drain> drains;                // By machine name.
   std::map<std::string, AgentRelease> releases;       // By machine name.
   std::map<std::string, std::uint64_t> memory_bytes;  // By machine name, if known.
+  // By machine name: see StrandedRecordFinder.
+  std::map<std::string, std::set<std::string>> stranded_record_shards;
 
   [[nodiscard]] bool is_declared_dead(const std::string& machine) const {
     const auto drain = drains.find(machine);

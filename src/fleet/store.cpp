@@ -111,6 +111,8 @@ FleetState FleetStore::read_state() {
       state.ledger_digests[machine] = entry.value;
     } else if (key.starts_with("releases/")) {
       json::parse(entry.value).get_to(state.releases[machine]);
+    } else if (key.starts_with("stranded_records/")) {
+      json::parse(entry.value).get_to(state.stranded_record_shards[machine]);
     } else if (key.starts_with("drains/")) {
       state.drains[machine] = entry.value == "forced" ? Drain::kForced : Drain::kSafe;
     }
@@ -238,12 +240,14 @@ void FleetStore::create_reference_lease() try {
 
 void FleetStore::write_report(const std::string& machine, const AgentReport& report) {
   if (lease_ == 0) throw EtcdError("etcd has refused this agent's reports, and has granted no new lease");
-  etcd_->commit({.puts = {{prefix_ + "live/machines/" + machine, format_members(report.members)},
-                          {prefix_ + "live/ledgers/" + machine, report.ledger_digest},
-                          {prefix_ + "live/memory/" + machine, std::to_string(report.memory_bytes)},
-                          {prefix_ + "live/releases/" + machine,
-                           json(AgentRelease{FTNAT_VERSION, nat::get_release_format_level()}).dump()}},
-                 .lease = lease_});
+  etcd_->commit(
+      {.puts = {{prefix_ + "live/machines/" + machine, format_members(report.members)},
+                {prefix_ + "live/ledgers/" + machine, report.ledger_digest},
+                {prefix_ + "live/memory/" + machine, std::to_string(report.memory_bytes)},
+                {prefix_ + "live/stranded_records/" + machine, json(report.stranded_record_shards).dump()},
+                {prefix_ + "live/releases/" + machine,
+                 json(AgentRelease{FTNAT_VERSION, nat::get_release_format_level()}).dump()}},
+       .lease = lease_});
 }
 
 bool FleetStore::has_report(const std::string& machine, const AgentReport& report) {

@@ -9,6 +9,7 @@
 //   live/ledgers/<name>     The digest of the ledger on the machine's disk. Written with its report.
 //   live/releases/<name>    AgentRelease, as JSON. Likewise.
 //   live/memory/<name>      The machine's memory in bytes. Likewise.
+//   live/stranded_records/<name>   AgentReport::stranded_record_shards, as JSON. Likewise.
 //   live/gateways/<shard>/<index>  The last ShardPlacement::poll_id that this gateway has read.
 //   live/drains/<name>      "safe" or "forced".
 //   drain_writes/<name>     Empty. Written with each change of that drain.
@@ -37,7 +38,8 @@ struct ControllerTerm {
 struct AgentReport {
   MachineReport members;
   std::string ledger_digest;
-  std::uint64_t memory_bytes = 0;  // Of the machine. 0 if unknown.
+  std::uint64_t memory_bytes = 0;                // Of the machine. 0 if unknown.
+  std::set<std::string> stranded_record_shards;  // See StrandedRecordFinder.
   bool operator==(const AgentReport&) const = default;
 };
 

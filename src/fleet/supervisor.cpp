@@ -79,6 +79,8 @@ AgentReport Supervisor::follow_instructions(const Instructions& instructions) {
     report.members[shard].silence_timeout_s = get_silence_timeout_s(local_);
     report.members[shard].memory_bytes = memory_bytes_;
   }
+  report.stranded_record_shards =
+      stranded_record_finder_.find_shards(report.members, desired.placement.format_level);
   return report;
 }
 

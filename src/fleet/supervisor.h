@@ -5,6 +5,7 @@
 #include "fleet/etcd_session.h"
 #include "fleet/member_runner.h"
 #include "fleet/pending_withdrawals.h"
+#include "fleet/stranded_records.h"
 
 namespace ftnat::fleet {
 
@@ -37,6 +38,7 @@ class Supervisor {
   const std::size_t memory_bytes_ = config::read_memory_bytes();
   std::map<std::string, MemberRunner> runners_;
   PendingWithdrawals withdrawals_;
+  StrandedRecordFinder stranded_record_finder_{environment_, local_.data_directory / machine_};
 };
 
 }  // namespace ftnat::fleet

@@ -25,6 +25,8 @@ std::unique_ptr<audit::ConnectionStore> create_connection_store(const config::Co
                                                                 NodeIndex self) {
   auto store = std::make_unique<audit::ConnectionStore>(audit::ConnectionStoreOptions{
       .directory = config.nodes[self].data_directory / audit::kConnectionDirectoryName,
+      .shard_directory = config.telemetry.shard.empty() ? std::filesystem::path()
+                                                        : config.nodes[self].data_directory.parent_path(),
       .retention_ms =
           WallTimeMs{static_cast<std::int64_t>(config.telemetry.connection_retention_days * 86'400'000)},
       .max_bytes = std::uint64_t{config.telemetry.max_connection_records_mb} << 20});

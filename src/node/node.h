@@ -67,6 +67,7 @@ class Node final : public admin::NodeControl {
   [[nodiscard]] const audit::ConnectionStore& get_connection_store() const override {
     return *connection_store_;
   }
+  void request_record_copy(NodeIndex peer) override { connection_backfill_->request_copy(peer); }
   [[nodiscard]] datapath::Diagnostics& get_diagnostics() override {
     return components_.workers.get_diagnostics();
   }

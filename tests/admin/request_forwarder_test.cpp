@@ -52,6 +52,7 @@ struct PrimaryNode final : NodeControl {
   void switch_over(std::optional<NodeIndex> /*target*/) override { std::abort(); }
   group::MemberStatus recover(std::optional<NodeIndex> /*source*/) override { std::abort(); }
   [[nodiscard]] const audit::ConnectionStore& get_connection_store() const override { std::abort(); }
+  void request_record_copy(NodeIndex /*peer*/) override { std::abort(); }
   datapath::Diagnostics& get_diagnostics() override { std::abort(); }
   primary::OperatorTask& get_operator_task() override { std::abort(); }
 

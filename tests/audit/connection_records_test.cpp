@@ -628,6 +628,78 @@ TEST_F(ConnectionRecordCopy, ABlockWithADamagedRecordIsTakenFromTheOtherPeer) {
   EXPECT_EQ(summarize(look_up({"c"}, 2, 69)), std::pair(68UL, true));
 }
 
+TEST_F(ConnectionRecordCopy, TheBlocksAfterADamagedOneKeepTheirListOfUnloggedSubscribers) {
+  nat::NatSettings settings{.inside_prefixes = {{{0x64400000}, 16}}};
+  settings.classes = {{.subscribers = {{{0x64400000}, 24}}, .log_connections = true}};
+  for (ConnectionStore* store : {&first_, &second_}) {
+    store->set_unlogged_ranges(list_unlogged_ranges(settings));
+    record_batches(*store, 1, 70);
+  }
+  const auto blocks = ConnectionFileReader(get_first_path("a")).list_blocks();
+  damage_byte(get_first_path("a"), blocks.at(3).first - 1);
+  damage_byte(get_first_path("b"), blocks.at(8).first - 1);
+  EXPECT_FALSE(copy_records(joined_, {&first_, &second_}));
+  EXPECT_EQ(summarize(look_up({"c"}, 2, 69)), std::pair(68UL, false));
+  for (const auto& [subscriber, is_logged] : {std::pair("100.64.0.200", true), {"100.64.1.0", false}}) {
+    EXPECT_EQ(summarize(look_up({"c"}, 2, 69, {{"remote", "192.0.2.1"}, {"subscriber", subscriber}})),
+              std::pair(0UL, is_logged));
+  }
+}
+
+TEST_F(ConnectionRecordCopy, ANewMemberTakesOverTheRetiredFilesThatAddBatches) {
+  for (const auto& [node, first, last] : {std::tuple("s/retired/connections", 1, 70),
+                                          {"s/retired-1/connections", 20, 30},
+                                          {"s/exporting-3/connections", 200, 210},
+                                          {"t/retired/connections", 300, 310}}) {
+    ConnectionStore store(make_options(node));
+    record_skewed_file(store, first, last, 0);
+  }
+  ConnectionStore crashed(make_options("s/retired-2/connections"));
+  record_batches(crashed, 71, 100);
+  ConnectionStoreOptions options = make_options("s/member-9/connections");
+  options.shard_directory = directory_.get_path() / "s";
+  ConnectionStore member(options);
+  member.write_blocks();
+  EXPECT_EQ(summarize(look_up({"s/member-9/connections"}, 2, 99)), std::pair(98UL, true));
+  EXPECT_EQ(list_connection_files(options.directory).size(), 2);
+  EXPECT_TRUE(std::filesystem::is_empty(options.shard_directory / "retired/connections"));
+}
+
+TEST_F(ConnectionRecordCopy, TheRecordsOfAReplacedPeerAreCopiedToo) {
+  record_batches(first_, 71, 140);
+  record_batches(second_, 1, 140);
+  ConnectionStore* peer_store = &first_;
+  ConnectionBackfill backfill(joined_, {1}, [&](NodeIndex /*index*/, const std::stop_token& /*stop_token*/) {
+    return std::make_unique<DirectoryChannel>([&](peer::BlockingChannel& channel, Bytes request) {
+      serve_connection_records(channel, *peer_store, request);
+    });
+  });
+  joined_.write_blocks();
+  backfill.copy_from_peer(1);
+  peer_store = &second_;
+  backfill.request_copy(1);
+  EXPECT_TRUE(backfill.is_peer_pending(1));
+  backfill.copy_from_peer(1);
+  EXPECT_FALSE(backfill.is_peer_pending(1));
+  EXPECT_EQ(summarize(look_up({"c"}, 2, 139)), std::pair(138UL, true));
+}
+
+TEST_F(ConnectionRecordCopy, APeerStaysPendingWhileAnotherShardsRetiredRecordsTakeTheSpace) {
+  record_skewed_file(first_, 1, 70, 0);
+  ConnectionStore retired(make_options("machine/t/retired/connections"));
+  record_skewed_file(retired, 1, 700, 0);
+  ConnectionStoreOptions options = make_options("machine/s/member-9/connections");
+  options.shard_directory = directory_.get_path() / "machine/s";
+  options.read_disk_space = [](const std::filesystem::path& /*path*/) {
+    return std::filesystem::space_info{.capacity = 1000, .free = 100, .available = 100};
+  };
+  ConnectionStore member(options);
+  EXPECT_THROW(copy_records(member, {&first_, &first_}), std::runtime_error);
+  EXPECT_EQ(member.get_statistics().removed_early_count, 0);
+  std::filesystem::remove_all(retired.get_directory());
+  EXPECT_FALSE(copy_records(member, {&first_, &first_}));  // The disk is too small, so no drain waits.
+}
+
 TEST_F(ConnectionRecordCopy, AtAFullBudgetNewerRecordsDisplaceOlderOnes) {
   for (const std::uint64_t first : {1, 71, 211}) record_skewed_file(first_, first, first + 69, 0);
   for (const std::uint64_t first : {71, 141, 211}) record_skewed_file(second_, first, first + 69, 0);

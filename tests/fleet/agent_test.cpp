@@ -114,6 +114,33 @@ TEST_F(FleetAgentTest, ARestartedNodeGetsTheFleetsFormatLevelForARecoveryWithout
   EXPECT_THAT(fleet_.last_node_options, testing::Not(testing::Contains("--bootstrap")));
 }
 
+TEST_F(FleetAgentTest, AMemberMovesOnceToAMachineWithStrandedConnectionRecords) {
+  std::string spare;
+  for (const auto& [name, machine] : fleet_.get_local_fleet().machines) {
+    if (!has_member_on(name)) spare = name;
+  }
+  const auto restart_spare = [&] {
+    fleet_.stop_agent(spare);
+    fleet_.start_agent(spare);
+    fleet_.run_for(40 * kSecondNs);
+  };
+  const auto directory = fleet_.get_local_fleet().local.data_directory / spare / "s0/retired-1/connections";
+  std::filesystem::create_directories(directory);
+  restart_spare();
+  EXPECT_FALSE(has_member_on(spare));
+  replace_file(directory / "1800000000000-1010000000001-1-9.records", "records");
+  restart_spare();
+  EXPECT_TRUE(has_member_on(spare));
+
+  // The modeled node has left the file there, as a real one leaves a duplicate.
+  fleet_.get_store().set_drain(spare, Drain::kSafe);
+  fleet_.run_until([&] { return !has_member_on(spare); });
+  fleet_.run_for(5 * kSecondNs);
+  fleet_.get_store().set_drain(spare, std::nullopt);
+  restart_spare();
+  EXPECT_FALSE(has_member_on(spare));
+}
+
 TEST_F(FleetAgentTest, ApplyRefusesATableThatLeavesNoMemoryForItsStart) {
   const Fleet& current = fleet_.get_local_fleet();
   const Fleet next = parse_fleet(current.text + "\nnat.max_connections = 30000000\n", current.path);
