@@ -87,7 +87,7 @@ def get_release_time(record, binding, extra_s):
         if not get_complete_time(recovery) < transit.received_s < recovery["request_s"]:
             continue
         if extra_s:
-            return min(release_s, recovery["request_s"] + settings.RECOVERY_REST_S)
+            return min(release_s, record.get_block_rest_end(recovery))
         if transit.sent.protocol == TCP:
             return min(release_s, max(transit.sent_s + settings.TIMEOUTS_S[TCP],
                                       record.get_quarantine_end(recovery, TCP)))
@@ -125,11 +125,11 @@ def check_double_binding(record):
 
 def check_quarantine(record):
     return find_conflicts(record, lambda binding: record.get_block_index(binding.external),
-                          lambda binding: binding.inside[0], settings.QUARANTINE_S)
+                          lambda binding: binding.inside[0], record.run["block_quarantine_s"])
 
 
 def check_recovery_quarantine(record):
-    """A port that was live at a power loss keeps its endpoint after it, and its block rests.
+    """A port that was live at a power loss keeps its endpoint and protocol after it, and its block rests.
 
     `double_binding` counts the outage toward a timeout, so a long outage leaves it nothing to compare.
     """
@@ -138,18 +138,17 @@ def check_recovery_quarantine(record):
                    if binding.transit.received_s < recovery["request_s"]]
         live = [binding for binding in earlier
                 if binding.expiry_s > earlier[-1].transit.received_s + MAX_LOST_TAIL_S]
-        ports = {(binding.transit.sent.protocol, binding.external): binding for binding in live}
+        ports = {binding.external: binding for binding in live}
         blocks = {record.get_block_index(binding.external): binding for binding in live}
         for binding in record.bindings[len(earlier):]:
             time_s = binding.transit.received_s + CLOCK_TOLERANCE_S
-            if time_s >= record.get_quarantine_end(recovery, binding.transit.sent.protocol):
-                continue
-            port_holder = ports.get((binding.transit.sent.protocol, binding.external), binding)
+            port_holder = ports.get(binding.external, binding)
             block_holder = blocks.get(record.get_block_index(binding.external), binding)
-            if port_holder.inside != binding.inside:
+            protocols = {port_holder.transit.sent.protocol, binding.transit.sent.protocol}
+            if ((port_holder.inside != binding.inside or len(protocols) > 1)
+                    and time_s < record.get_quarantine_end(recovery, TCP if protocols == {TCP} else UDP)):
                 yield f"{binding} has the port of {port_holder}"
-            elif (block_holder.inside[0] != binding.inside[0]
-                  and time_s < recovery["request_s"] + settings.RECOVERY_REST_S):
+            elif block_holder.inside[0] != binding.inside[0] and time_s < record.get_block_rest_end(recovery):
                 yield f"{binding} has the block of {block_holder}"
 
 
@@ -189,10 +188,21 @@ def get_service_time(record, start_s, end_s):
     return service_s
 
 
+def get_delivery_end(record, event, start_s):
+    """The primary discards a request or hint that is a hold limit old on the group clock."""
+    end_s = start_s + settings.HOLD_LIMIT_S
+    if not event.get("is_link_fault") or record.run["has_old_release"] or end_s >= event["end_s"]:
+        return event["end_s"]
+    # A cut-off node's estimate of the group clock runs on while that clock stands still.
+    stopped_s = event["end_s"] - event["start_s"] - get_service_time(record, event["start_s"], event["end_s"])
+    return min(end_s + 2 * stopped_s, event["end_s"])
+
+
 def get_last_processing_time(record, delays, transit):
     """A node that is paused or cut off can deliver a packet's request or hint when that fault ends."""
-    return max([transit.received_s if transit.emitted else transit.sent_s]
-               + [event["end_s"] for event in delays
+    start_s = transit.received_s if transit.emitted else transit.sent_s
+    return max([start_s]
+               + [get_delivery_end(record, event, start_s) for event in delays
                   if overlaps(event, transit.sent_s, transit.sent_s + PROMPT_S)
                   and record.may_be_at(transit, event["delayed_nodes"])])
 

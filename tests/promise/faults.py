@@ -14,6 +14,7 @@ from settings import DISK_TIMEOUT_S, NODE_NAMES, READ_LEASE_S
 from traffic import ACTIVE_SUBSCRIBER_COUNT, INBOUND_PROBE_ADDRESS
 
 DISK_THREAD_NAMES = ("disk", "disk-log", "audit-writer")
+LINK_FAULT_NAMES = ("isolate_primary", "isolate_replica", "cut_one_link", "make_links_lossy")
 MAX_POWER_LOSS_ATTEMPTS = 50
 PROBE_S = 0.15  # For the traffic to probe a node in a state.
 MIN_PROBE_ROUND_COUNT = 5
@@ -39,6 +40,7 @@ class Faults:
       may_lose_state: a recovery that lacks the primary's memory, without wait_for_disk.
       failed_nodes: these may lose the packets that they get. stopped_nodes: only the pinned ones.
       killed_nodes: these may lose their last counts. delayed_nodes: their requests may arrive late.
+      is_link_fault: every node keeps running, and so dates its requests when their packets arrive.
       holding_nodes: these may hold a packet until the hold limit while they pass later ones.
       slow_links: pairs of nodes between which the route of a first fragment may be lost.
       backoff_end_s: until when they stay slow, since TCP backs off for up to the length of a cut.
@@ -57,6 +59,7 @@ class Faults:
         replicas = self._random.sample(list_peers(primary), 2)
         self.record_overflows()
         with self._record_event(name, primary=primary, pool=self._group.primary_status["pool"]) as event:
+            event["is_link_fault"] = name in LINK_FAULT_NAMES
             event.update(getattr(self, name)(primary, replicas) or {})
             self._group.wait_for_protection()
         self.record_overflows()
@@ -335,6 +338,9 @@ class Faults:
 
     def _kill_and_recover(self, names):
         self._group.stop_nodes(names, SIGKILL)
+        if self._run["block_quarantine_s"] > settings.MIN_RECOVERY_REST_S:
+            # An active subscriber would take its lost block again, whose rest would then go unchecked.
+            self._traffic.replace_active_subscribers()
         for name in names:
             self._group.start_node(name)
         for name in names:

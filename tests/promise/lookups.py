@@ -42,7 +42,7 @@ def find_use_boundaries(record, outbound):
     periods, latest_periods = [], {}
     for transit in outbound:
         period = latest_periods.get(key := (get_block_use(record, transit), transit.epoch))
-        if period is None or transit.received_s - period[-1].sent_s > settings.QUARANTINE_S:
+        if period is None or transit.received_s - period[-1].sent_s > record.run["block_quarantine_s"]:
             periods.append(period := [transit, transit])
             latest_periods[key] = period
         period[-1] = transit

@@ -41,6 +41,10 @@ def parse_options():
     add("--rate", type=int, default=20000, help="packets a second")
     add("--block-size", type=int, default=settings.BLOCK_SIZE,
         help="nat.port_block_size: the traffic exhausts the pool at 1024, and uses a tenth of it at 64")
+    add("--block-quarantine-s", type=float, default=settings.QUARANTINE_S,
+        help="nat.timeouts.port_block_quarantine")
+    add("--format-level", type=int, choices=[0, 1], default=1,
+        help="of the group; a local one is bootstrapped at this level")
     add("--output-commit", choices=["all", "dependency"], default="dependency",
         help="replication.output_commit")
     add("--standby", choices=["cold", "hot"], default="hot", help="replication.standby")
@@ -85,6 +89,8 @@ def record_traffic(options):
     run = {"events": [], "output_commit": options.output_commit, "max_outage_s": options.max_outage_ms / 1000,
            "wall_offset_s": time.time() - time.monotonic(), "hold_queue_overflows": [],
            "block_size": options.block_size, "standby": options.standby, "port": options.port,
+           "block_quarantine_s": options.block_quarantine_s, "format_level": options.format_level,
+           "has_old_release": bool(options.upgrade_from),
            # Behind a tunnel the node is unknown, so it must be one that changes only at a failure.
            "identifies_queues": options.port == "ring" or (options.steering == "primary"
                                                            and options.lease_ms >= TUNNEL_LEASE_MS),
@@ -120,7 +126,8 @@ def run_local_group(options):
     group, generator = Group(options), random.Random(options.seed)
     with record_traffic(options) as (traffic, run):
         for name in settings.NODE_NAMES:
-            group.start_node(name, "--bootstrap", executable=options.upgrade_from)
+            group.start_node(name, "--bootstrap", f"--format-level={options.format_level}",
+                             executable=options.upgrade_from)
         group.wait_for_protection()
         traffic.is_paused = False
         faults = Faults(group, traffic, options, run)
@@ -133,7 +140,8 @@ def run_local_group(options):
         faults.read_counters()
         time.sleep(0.3)
         faults.apply_fault(options.last_fault or generator.choice(MEMORY_LOSS_FAULT_NAMES))
-        time.sleep(1 if options.faults else 4)
+        # The traffic outlasts the recovery quarantine, so that all of it is checked.
+        time.sleep(max(4, options.block_quarantine_s + 1))
         faults.read_counters()
         traffic.is_paused = True
         time.sleep(0.3)

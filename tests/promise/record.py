@@ -154,8 +154,19 @@ class Record:
                    for name in node_names)
 
     def get_quarantine_end(self, recovery, protocol):
-        timeout_s = settings.ESTABLISHED_TIMEOUT_S if protocol == TCP else max(settings.TIMEOUTS_S.values())
-        return recovery["request_s"] + timeout_s * 1.125
+        """Until when a recovery withholds a port. `protocol` is TCP only between two TCP mappings."""
+        if self.run["format_level"] == 0:  # An address that would refuse a mapping ends it early.
+            is_long, min_duration_s = self.run["block_size"] <= settings.MAX_SPARSE_BLOCK_SIZE, 0
+        else:
+            is_long, min_duration_s = protocol == TCP, self.run["block_quarantine_s"]
+        timeout_s = settings.ESTABLISHED_TIMEOUT_S if is_long else max(settings.TIMEOUTS_S.values())
+        return recovery["request_s"] + max(timeout_s * 1.125, min_duration_s)
+
+    def get_block_rest_end(self, recovery):
+        """Until when a block with a withheld port keeps its subscriber."""
+        if self.run["format_level"] == 0:
+            return self.get_quarantine_end(recovery, TCP)
+        return recovery["request_s"] + max(self.run["block_quarantine_s"], settings.MIN_RECOVERY_REST_S)
 
     def _get_expiry(self, transit):
         """Of the connection of an emitted outbound packet. The clients send an ACK only after a SYN-ACK."""

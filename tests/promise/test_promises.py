@@ -12,7 +12,7 @@ import pytest
 
 import settings
 from checks import CHECKS, get_service_time
-from frames import ACK, INSIDE, OUTSIDE, TCP, UDP
+from frames import ACK, ICMP, INSIDE, OUTSIDE, TCP, UDP
 from lookups import find_use_boundaries
 from record import Record, get_complete_time
 from recoveries import import_recoveries
@@ -373,6 +373,35 @@ def test_a_double_failure_explains_no_loss_at_a_served_queue(record, request_nod
 def test_a_full_address_excuses_no_rebinding_of_a_lost_tcp_connections_port(record):
     rebind_established_port(record, 512, 10.05, 12.4)
     assert list(CHECKS["double_binding"](record))
+
+
+@pytest.mark.parametrize("run_fields, old_protocol, new_protocol, port_offset, end_s", [
+    ({}, UDP, UDP, 0, 2.25), ({}, ICMP, ICMP, 0, 2.25), ({}, TCP, TCP, 0, 2.8125),
+    ({}, TCP, UDP, 0, 2.25), ({}, UDP, TCP, 0, 2.25), ({}, UDP, ICMP, 0, 2.25), ({}, UDP, UDP, 1, 1.75),
+    ({"block_quarantine_s": 3}, UDP, UDP, 0, 3), ({"block_quarantine_s": 3}, TCP, TCP, 0, 3),
+    ({"block_quarantine_s": 3}, UDP, UDP, 1, 3),
+    ({"format_level": 0, "block_size": 64}, UDP, UDP, 0, 2.8125),
+    ({"format_level": 0, "block_size": 64}, UDP, UDP, 1, 2.8125),
+    ({"format_level": 0}, TCP, TCP, 0, 2.25), ({"format_level": 0}, UDP, UDP, 1, 2.25)])
+@pytest.mark.parametrize("offset_s, violation_count", [(-0.01, 1), (0, 0)])
+def test_the_recovery_quarantine_is_checked_until_its_end(record, run_fields, old_protocol, new_protocol,
+                                                          port_offset, end_s, offset_s, violation_count):
+    """The port gets another endpoint, or with port_offset its block gets another subscriber."""
+    record.run |= run_fields
+    rebind_after_long_outage(record, settings.INSIDE_BASE + 200 + port_offset, port_offset, end_s + offset_s)
+    record.emissions = [dataclasses.replace(transit, sent=transit.sent._replace(protocol=protocol))
+                        for transit, protocol in zip(record.emissions, (old_protocol, new_protocol))]
+    assert len(list(CHECKS["recovery_quarantine"](record))) == violation_count
+
+
+@pytest.mark.parametrize("is_link_fault, idle_s, violation_count",
+                         [(True, 2.9, 0), (True, 3, 1), (False, 3, 0)])
+def test_a_cut_delays_a_refresh_by_at_most_the_hold_limit(record, is_link_fault, idle_s, violation_count):
+    request = dataclasses.replace(select_packets(record)[0], node=0, sent_s=10, received_s=10)
+    reply = dataclasses.replace(select_packets(record, OUTSIDE)[0], sent_s=10 + idle_s, received_s=14)
+    record.transits, record.gaps = {1: request, 2: reply}, []
+    record.events = [{"start_s": 9.9, "end_s": 12, "delayed_nodes": ["a"], "is_link_fault": is_link_fault}]
+    assert len(list(CHECKS["unsolicited"](record))) == violation_count
 
 
 def test_a_counted_overflow_explains_a_drop_behind_a_backlog(record):

@@ -94,6 +94,9 @@ class Traffic:
         first = int((self._now_s - self._start_s) * SUBSCRIBERS_PER_S)
         return settings.INSIDE_BASE + 1 + (first + offset) % SUBSCRIBER_COUNT
 
+    def replace_active_subscribers(self):
+        self._start_s -= ACTIVE_SUBSCRIBER_COUNT / SUBSCRIBERS_PER_S
+
     def _exchange_frames(self):
         remainder, credit = b"", 0.0
         while not self._is_stopping:
