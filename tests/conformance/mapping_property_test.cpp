@@ -453,7 +453,12 @@ class MappingProperty : public Stateful {
 FTNAT_INSTANTIATE_STATEFUL(MappingProperty);
 
 TEST_P(MappingProperty, EveryPacketAndAuditRecordFollowsTheMappings) {
-  for (std::uint64_t seed = 1; seed <= (GetParam().takeover == Takeover::kNone ? 6 : 2); ++seed)
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  constexpr std::uint64_t kSeedCount = 6;  // Twenty cost a CPU-minute.
+#else
+  constexpr std::uint64_t kSeedCount = 20;
+#endif
+  for (std::uint64_t seed = 1; seed <= (GetParam().takeover == Takeover::kNone ? kSeedCount : 2); ++seed)
     run_seed(seed);
   EXPECT_EQ(covered_cases, (std::set<std::string>{"add",
                                                   "add: refused",

@@ -72,8 +72,11 @@ class MappingFaults {
     set_external_prefixes(settings, default_prefixes);
     world_.trace("node {} {} the deterministic pool", primary.get_node(), is_added ? "adds" : "removes");
     world_.operated_process = primary.weak_from_this();
-    primary.change_settings(
-        settings, [&world = world_](const Process::Refusal& /*refusal*/) { world.operated_process.reset(); });
+    world_.packet_checker.begin_assigned_pool_change();
+    primary.change_settings(settings, [&world = world_, is_added](const Process::Refusal& refusal) {
+      world.operated_process.reset();
+      if (is_added && !refusal) world.packet_checker.confirm_assigned_pool();
+    });
   }
 
   // Adds the subscriber's mapping, or removes it.

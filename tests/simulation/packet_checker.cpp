@@ -51,6 +51,8 @@ std::optional<PacketId> PacketChecker::find_first_fragment(PacketId id) const {
 void PacketChecker::record_egress(PacketId id, Side egress) {
   Packet& packet = packets_[id].packet;
   if (egress != Side::kOutside || packet.flow.remote.address != kAssignedAddress) return;
+  if (first_assigned_id_ && id >= *first_assigned_id_)
+    throw Violation(fmt::format("P4: packet {} to an address of a confirmed pool leaves on the outside", id));
   const GroupTimeMs now_ms = log_checker_.get_committed_batch().time.latest_ms;
   packet.is_to_retired_address = std::ranges::none_of(flows_, [&](const auto& entry) {
     const FlowRecord& flow = entry.second;

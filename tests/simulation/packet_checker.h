@@ -47,7 +47,7 @@ class PacketChecker {
   [[nodiscard]] std::optional<PacketId> find_first_fragment(PacketId id) const;
 
   // The packet is transmitted on `egress`. One to kAssignedAddress is no hairpin if it leaves on the outside
-  // while no live flow has that address, which may then have been retired.
+  // while that address may have been retired: no confirmed pool and no live flow has it.
   void record_egress(PacketId id, Side egress);
   // In these two, is_current says that no recovery has abandoned the log of the packet's node.
   // A verdict drops the packet. primary_ms is its node's group clock, or 0 on a replica.
@@ -67,6 +67,9 @@ class PacketChecker {
   void expect_mapping(Ipv4Address inside_address, std::optional<bool> is_in_force) {
     expected_mappings_[inside_address] = {is_in_force, get_next_packet_id()};
   }
+  // The operator was told that a pool has kAssignedAddress, so later packets to it are hairpins.
+  void confirm_assigned_pool() { first_assigned_id_ = get_next_packet_id(); }
+  void begin_assigned_pool_change() { first_assigned_id_.reset(); }
   [[nodiscard]] std::uint64_t get_static_use_count() const { return static_use_count_; }
   [[nodiscard]] std::uint64_t get_assigned_use_count() const { return assigned_use_count_; }
   [[nodiscard]] std::uint64_t get_portless_use_count() const { return portless_use_count_; }
@@ -120,6 +123,7 @@ class PacketChecker {
   std::map<std::pair<packet::Protocol, Endpoint>, Binding> bindings_;
   std::map<std::uint16_t, Datagram> datagrams_;  // By their original identification.
   std::map<Ipv4Address, std::pair<std::optional<bool>, PacketId>> expected_mappings_;
+  std::optional<PacketId> first_assigned_id_;
   std::uint64_t static_use_count_ = 0;
   std::uint64_t assigned_use_count_ = 0;
   std::uint64_t portless_use_count_ = 0;

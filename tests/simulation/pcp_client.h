@@ -20,6 +20,7 @@ class PcpClient : public std::enable_shared_from_this<PcpClient> {
 
   void handle_power_loss() {
     epoch_s_ = 0;
+    power_loss_ns_ = world_.scheduler.get_time_ns();
     if (!world_.settings.waits_for_disk) grants_.clear();
   }
   [[nodiscard]] std::uint64_t get_checked_count() const { return checked_count_; }
@@ -59,6 +60,8 @@ class PcpClient : public std::enable_shared_from_this<PcpClient> {
     epoch_s_ = std::max(epoch_s_, reply.epoch_s);
     const Endpoint inside{{test::read_be(frame, kDestinationOffset, 4)}, reply.inside_port};
     const MonotonicNs now_ns = world_.scheduler.get_time_ns();
+    if (power_loss_ns_ && reply.epoch_s > (now_ns - *power_loss_ns_) / kSecondNs + 1)
+      throw Violation("P2: PCP's epoch continues after a recovery");
     if (const auto grant = grants_.find(inside); grant != grants_.end() && now_ns < grant->second.end_ns) {
       ++checked_count_;
       const test::PcpReply& granted = grant->second.reply;
@@ -73,6 +76,7 @@ class PcpClient : public std::enable_shared_from_this<PcpClient> {
   World& world_;
   std::map<Endpoint, Grant> grants_;
   std::uint32_t epoch_s_ = 0;
+  std::optional<MonotonicNs> power_loss_ns_;  // Of the last one.
   std::uint64_t checked_count_ = 0;
 };
 

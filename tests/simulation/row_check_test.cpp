@@ -118,6 +118,16 @@ TEST_P(CopiedRowTest, ARowThatWasFetchedFromThePrimaryDoesNotOutvoteTheThirdNode
   EXPECT_EQ(read_idle_row(1), 0U);
 }
 
+TEST_P(CopiedRowTest, WithoutThatRuleTheThirdNodeFetchesTheWrongRow) {
+  const mutants::ScopedMutant mutant("count_fetched_row_as_vote");
+  start_checked_group({.max_replay_ns = GetParam() ? 16 * kMillisecondNs : 0});
+  get_process(2).crash();
+  corrupt_idle_row(0, 1);
+  world_.start_process(2);
+  EXPECT_THAT([&] { world_.scheduler.run_for(10 * kSecondNs); },
+              testing::ThrowsMessage<Violation>(testing::HasSubstr("diverges on node 1")));
+}
+
 TEST_P(CopiedRowTest, AFetchedStateCountsAfterAPassWithoutADifference) {
   start_checked_group({.max_replay_ns = GetParam() ? 16 * kMillisecondNs : 0});
   get_process(2).crash();
