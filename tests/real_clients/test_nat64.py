@@ -144,13 +144,16 @@ def test_the_routers_fence_the_ipv6_frames_of_a_paused_node(nat64_network: Nat64
             socket.create_connection(("2001:db8:0:1::1", 1790), timeout=0.5)
 
 
-def test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative(nat64_network: Nat64Network) -> None:
+@pytest.mark.parametrize("adds_second_address", [False, True])
+def test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative(nat64_network: Nat64Network,
+                                                                        adds_second_address: bool) -> None:
     network = nat64_network
     group = Group(network, GroupOptions(nat64_keys=NAT64_KEYS))
     group.processes["a"].kill()
     group.processes["a"].wait()
     network.kill_daemon("a")
-    network.run("a", "sysctl --quiet net.ipv6.neigh.inside.retrans_time_ms=3600000")
+    # One a second. With a longer retrans_time_ms, one lost solicitation would leave a router unresolved.
+    network.run("a", "sysctl --quiet net.ipv6.conf.inside.dad_transmits=255")
     address = "2001:db8:0:1::1/64 dev inside"
     network.configure("a", f"address delete {address}", f"address add {address}")
     group.start_node("a")
@@ -158,8 +161,10 @@ def test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative(nat64_ne
     network.start_daemon("a")
     time.sleep(3)  # BIRD would connect after a second.
     assert not network.run("a", "ip route show table 101 proto bird")
-    network.run("a", "sysctl --quiet net.ipv6.neigh.inside.retrans_time_ms=1000")
-    network.configure("a", f"address delete {address}", f"address add {address} nodad")
+    if adds_second_address:
+        network.configure("a", f"address add {address.replace('::1/', '::9/')} nodad")
+    else:
+        network.configure("a", f"address delete {address}", f"address add {address} nodad")
     group.wait_for_protection()
 
 
