@@ -41,8 +41,13 @@ which makes a deadline harder to meet than `.ci/full` does. All ran with `FTNAT_
 | --- | --- | --- |
 | `load-dependency-hot` | With all three disks full for 1.2 s, service took 2,207 ms to resume and lost 3,931 packets. 4,145 packets were lost outside the outages. None of 8,000,000 probed connections broke. Slow disks took 302 ms, and each of the other 47 faults under 48 ms | Not traced. The three nodes share one disk |
 | `promises`, first run | The failing configuration's output was lost. A repetition of the last four configurations failed in `wait-for-disk`: `unsolicited` reported a segment after 3.3 s of idle time | A false report. After two crashes the survivor forwarded for 0.58 s, but the recovery continued the group clock from the last batch. The checker now omits that time (36d2a857). Whether the first failure was the same is unknown |
-| `clients`: `test_control_a_slow_promotion_exceeds_the_bounds_on_the_delay` | Failed in all 8 runs with `FTNAT_QUIET_HOST=1` | Not fixed. Its mutant stalls each winner for 250 ms. The logs then show several elections within half a second, after which the old primary has the role again, and on a quiet host `switch_over` allows no repetition. What starts those elections was not traced |
+| `clients`: `test_control_a_slow_promotion_exceeds_the_bounds_on_the_delay` | Failed in all 8 runs with `FTNAT_QUIET_HOST=1` | Fixed later; see below. Its mutant stalled each winner for 250 ms. The logs then show several elections within half a second, after which the old primary has the role again, and on a quiet host `switch_over` allows no repetition. What starts those elections was not traced |
 | `clients`: `test_clients_behind_routers_survive_planned_changes[False]` | Lost 117 of 86,256 datagrams on the busy machine. It passed in the first and the last run | Not traced |
 | `link-faults`: `segment-outside-throttled-tx-cold` | Failed in 5 of 27 runs on the busy machine | In the three logs that were read, the primary handed over, but its status said that the link `loses packets`, where the test expects `delays packets` |
 | `routed`, first run: ten quiet minutes | The nodes changed their MED 11, 9 and 6 times. No packet was lost, and the longest gap was 12.5 ms | Probably stalls of the host beside the other parts, since the last run had none. A stall of 12.5 ms also exceeds the wait from before 682bedfd, which was at most 1 ms longer |
 | `routed`, first run: crashes with BIRD | A median of 12.6 ms, where 10 is allowed, and at worst 19.8 | It ran beside the promise check |
+
+## The control of the slow promotion, at 186a9066
+
+Its mutant now computes instead of sleeping, so its node no longer counts as stalled. With `FTNAT_QUIET_HOST=1` at a load average of 40 to 65 on 32 vCPUs, it passed 8 of 8 runs at `nice -15`, which stands in for a quiet host, and 5 of 6 at normal priority.
+In the failed run another election followed a switchover within 200 ms, which that setting forbids and a busy host causes. It has not run on a quiet machine.

@@ -28,7 +28,7 @@ Of 45 changes, 7 are to be restored (one already is), 22 are weaker, and 16 are 
 | Change | Verdict | Reason | Action |
 | --- | --- | --- | --- |
 | A recovery from disk may lose every earlier count (5f6a1bb) | Restore | It hid K3. The disk log [now has the counts](bugs/k3-counts-in-a-recovery.md), but with `"dependency"` `may_lose_count` still excuses all of them, even those in a snapshot | Done: it excuses only the lost tail and the killed nodes' last counts |
-| A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Not restored. The cause is real, and has since been [bounded by the hold limit](bugs/late-request-starts-idle-time-late.md). The check does not use that bound yet |
+| A refresh may happen until its node's fault ends (2563b3c) | Restore | The manual's bound is 1.125 timeouts of idle time. The old check already allowed for outages and 0.5 s more. The record of the 0.7 s was not kept, and its presumed cause would break that bound too. No known bug covers it | Done for faults of links, where the cause is [bounded by the hold limit](bugs/late-request-starts-idle-time-late.md). A paused node reads the packet only when it continues, so a pause still counts whole |
 | 40 ms of slack after a double failure (39ca6c0) | Weaker | The drops were within 5 ms of a double failure's end. `has_failed` extends every failure, and even `read_counters`, which is no fault | Done. It applies only after a double failure, and on a ring only until that queue has passed a packet |
 | Drops at a replica with stalled replay (39ca6c0) | Weaker | The cause needs a stall beyond the hold limit of 750 ms. `holding_nodes` is set from 300 ms, and covers every packet until the group is protected | Done. Only packets that were sent a hold limit before the fault's end |
 | Last fragments across a slow link (39ca6c0, c08a707) | Weaker | The manual lets a node's fault drop its datagrams. But `backoff_s` runs from the return of `protected`, for up to about 1.2 s, and a lost first fragment is excused too. It may hide K114 | Done. The first fragment must have left, and the backoff counts from the end of the cut |
@@ -133,5 +133,26 @@ and [C++](unit-tests-on-a-contended-host.md) tests, on a host with 41% steal tim
 | One wait of 200 ms skipped all checks of a fault | It explains only losses | Done |
 | Any election excused the losses in a cold replica's fault | The fault's own election did too | Done: it must precede the fault |
 | The fault suites and the fleets keep their files on a tmpfs | Weaker: in CI they have no real sync times, even on a quiet host | Not done |
-| `is_outage_explained` deducts all waits | On a contended host, 1 s becomes about 16. With the steal time of all CPUs it had no limit | Not done |
+| `is_outage_explained` deducts all waits | On a contended host, 1 s becomes about 16. With the steal time of all CPUs it had no limit | Deleted in b694c046, with `cpu_waits.py`. See below |
 | Stalls lowered the bound on the agents' read rate | A mutant passed | Done: the old bound is back. The mutant once passed that too |
+
+## The changes of 0.5.0 (K51)
+
+A model that wrote none of them checked what [their review](replaced-checks-0.5.0.md) had left.
+
+| Change | Action |
+| --- | --- |
+| `MappingProperty` has 6 seeds instead of 20 (93da2ed4) | Done: 20 again, except under the sanitizers, whose time was the reason |
+| PCP's epoch after a slow recovery (0fef4e62) | Done: the simulator requires the restart. A temporary mutant without it failed 2 of 4 seeds |
+| A simulated stop may wait 6 or 20 s (886f8dca) | None. Those are the documented waits, and count only while the simulator sees their cause |
+| Idle time omits a recovery (36d2a857) | None. The group clock continues from the last batch, and outages do not count toward a timeout |
+| A mutant gets 1,000 seeds (8ffbf640) | None. It must break the same promise, with a seed that the product passes |
+| Timeouts of 400 s (208457b0) | None. They detect a hang, and bound no promise. The slow backfill under a sanitizer is still untraced |
+
+## What is still loose
+
+| Check | Why it stays |
+| --- | --- |
+| `.ci/run` does not judge single outages, refusals or losses near a fault, and repeats single datagrams (c1f427ef, 0fef4e62). The deductions of measured waits in the rows above are deleted | A stall of its host fails each. It judges medians, and `.ci/full` the raw figures |
+| An unplanned takeover fails no test of real processes | 2 ms of an interrupt cause one, and leave no evidence. The simulator fails any without a cause |
+| The fleets keep their files on a tmpfs | Real syncs would make their tests depend on the host's disk |

@@ -132,14 +132,33 @@ Model-judged, by reading the removed and changed lines; nothing was run. Signatu
 | `system/test_fleet_reports.py`, `known_bugs/slow_forwarded_listing_delays_stop`, `slow_disks_bind_port_twice`, `recovery/random_primary.h`, `power_loss_test`, `attach/xdp_port_test`, `real_clients/nat64_network.py` | No repetition; 2 s, not 6; the trigger is asserted; one message; the blocks' batches; a shorter timeout; duplicate address detection | Stricter | |
 | `simulation/history_test`: `VerifiedStatesTest`, `conformance/deterministic_test` | The restored checks of the previous section | As strict as the old ones, given run records | Both outcomes are asserted for a corrupt log and for a copy, and the quarter is counted exactly |
 
-## After b999b644
+## From b999b644 to 186a9066, and what earlier reviews omitted
 
-`expect_prompt_stop` bounds each of its tries by 15 s again. No second model has read the changes below.
+Model-judged, by a model that wrote none of the changes. It ran what a row says that it ran.
 
-| Test | Change | Reason |
+| Test | Change | Verdict | Reason |
+| --- | --- | --- | --- |
+| `test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative` | At its end the node's own address became valid, instead of a second one | Was looser; both cases run now | The stated reason was wrong: with a second address, the node stayed protected in 11 of 11 runs. But the old setup was wrong too. Its `retrans_time_ms` of an hour left the routers unresolved after a lost solicitation, and the node impaired, in 3 of 3 runs with such a loss. That is the likely cause of its failure, whose neighbor table was not kept. With `dad_transmits` instead, 13 of 13 runs were protected, three of them with the loss |
+| `test_a_state_of_version4_opens_whole_under_a_lower_limit` | Up to a quarter of the draining blocks may move | The old check was wrong | Sampled every 20 ms: with the lower limit, 128 draining blocks became 123 within 30 ms of the election, while the spare and used blocks stayed 669 and 27. Without it none moved in 8 s, and `test_directories_open_whole` keeps the exact count. Connections, used blocks and each subscriber's blocks are still exact |
+| `CrashLoopTest.ANewPrimaryLimitsThePinsWithoutAFurtherCrash` | Six crashes and a quota of 6, not four | Equal | Four crashes span 9 s of RSTs, which [one crash can pin](bugs/one-crash-ends-pinned-connections.md), so the old test demanded that bug. Six is the least count that spans over 13 s |
+| `.ci/run` | It runs `tests/real_clients/test_real_time.py` after the other clients' tests | Equal | The same tests, bounds and controls, and either failure fails the step. The bounds are for a host that is not overloaded |
+| `test_an_upload_that_the_server_aborts_does_not_stay_established` | Each upload has a port of its own | Equal | It still needs ten closed rows. Two uploads from one port rightly share a row. By calculation ten ephemeral ports repeat in about 1 of 300 to 600 runs, so the presumed cause is plausible, but not shown |
+| `IpfixTest.EveryEventKindDecodes` | Its five refusals have no ports, and one is added | Stricter | A refusal's ports now hold a NAT64 limit, so the old input is no longer a plain refusal. Every old expectation stays |
+| `expect_prompt_stop` | Each try is bounded by 15 s again | Stricter | |
+| `known_bugs/run` | More regression tests, subdirectories, and the build of 0.5.0 | Stricter | A listed script must pass instead of fail. The only name that left the list had joined it after 0.5.0 |
+| `known_bugs/wrong_clock_causes_false_audit_gap` | Its clock library moved to the harness | Equal | The same offset and assertions, and it must now pass |
+| `known_bugs/harness/network.py` | `should_wait` | Equal | The default still waits for protection |
+| `RowChecker` | It only logs and counts a row that a peer may have copied, also by an increment | Right | A wrong row on this node, and a wrong row on the primary that the third node has copied, give the same three digests. A repair in the second case destroys the only good row, which `count_increment_as_vote` and the new mutant `count_fetched_row_as_vote` show. `RowRepairTest` and `CopiedRowTest` require the repair wherever the votes are independent, and the count raises `FtnatRowsDiffer` |
+
+## The last looser checks, tightened
+
+These need a second reader themselves. They only add conditions.
+
+| Check | Now | Shown to fail |
 | --- | --- | --- |
-| `test_a_state_of_version4_opens_whole_under_a_lower_limit` | Up to a quarter of the draining blocks may move, as in its sibling | Under the lower limit, 5 of 128 spare blocks move within 0.7 s of the start, so the exact count was a race |
-| `CrashLoopTest.ANewPrimaryLimitsThePinsWithoutAFurtherCrash` | Six crashes instead of four | The window of one crash is now 13 s |
-| `test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative` | At its end the node's own address becomes valid, instead of a second one | The IPv6 probes impaired such a node after 500 ms, so the test passed only if it saw `protected` before |
-| `tests/real_clients/test_real_time.py` | `.ci/run` runs it after the other clients' tests | Its bounds are the same. Beside ten other networks, BFD sessions failed and a routed median was 118 ms, where 100 is allowed |
-| `test_an_upload_that_the_server_aborts_does_not_stay_established` | Each upload has a port of its own | It once listed nine rows instead of ten. A repeated ephemeral port would do that, but the ports were not recorded, and 20 further runs passed |
+| `recovery_quarantine`, UDP and ICMP | At level 1 a port is withheld from every protocol, and for at least `port_block_quarantine`. The 1.125 times `tcp_established` of the old check is no promise there, but it is at level 0, where `--format-level 0` has the old rule for ports and blocks, in two new configurations. The traffic of the quick check now outlasts the quarantine; it ended after 1 s | 14 doctored records fail 10 ms before each end and pass at it. A temporary mutant with a quarter of the short quarantine failed 1 of 2 runs with blocks of 4 ports, and not its one run with 512 |
+| `quarantine` and `recovery_quarantine`, a block's rest | `--block-quarantine-s 3` is a configuration, in which a recovery replaces the active subscribers | A temporary mutant with the rest of 1.75 s passed 5 of 5 runs while the subscribers stayed, since each took its lost block again. With the replacement it failed 1 of 6. So the unit test remains the reliable one |
+| `PacketChecker::record_egress` | From a pool's confirmation until its removal begins, no packet to its address may leave on the outside. The checker still reads nothing of the policy. A draining address without a live flow stays excused, since no promise dates its retirement for the checker | `IdlePoolAddressTest`, with a confirmation that the group never gave |
+
+At a load average of 50 to 320 on 32 vCPUs, 186a9066 passed the quick check 6 of 6 times, five configurations of 60 s (the three new ones among them), and eight short runs with a quarantine of 3 or 5 s.
+The long run with that quarantine preceded the replacement of the subscribers. The simulator passed 150 further seeds of its mapping faults.

@@ -1,5 +1,6 @@
 // Blocks that pass between groups: those that a group gives up, and those that a new group inherits.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "nat/pool/block_reclaimer.h"
 #include "tests/conformance/fixture.h"
@@ -98,6 +99,30 @@ TEST_P(BlockHandover, EachHolderOfAFullPoolGetsItsOwnBlockAgain) {
                 testing::AllOf(testing::Ge(holding.first_port), testing::Le(holding.last_port)));
   }
   check_replay();
+}
+
+// Only the last of 64 addresses has blocks that the previous group did not hold, enough for every subscriber.
+TEST_P(BlockHandover, ExpectedFailureASubscriberIsRefusedWhileAnotherAddressHasAFreeBlock) {
+  constexpr std::uint32_t kAddressCount = 64;
+  constexpr std::uint32_t kSubscriberCount = 20;
+  settings.port_block_size = 1024;
+  settings.external_prefixes = {{kFirstExternal, 26}};
+  start_nat();
+  std::vector<nat::NatEvent> holdings;
+  for (std::uint32_t index = 0; index + 1 < kAddressCount; ++index) {
+    holdings.push_back({0,
+                        {kSubscriberA.address.value + kHolderOffset + index},
+                        {kFirstExternal.value + index},
+                        nat::kFirstDynamicPort,
+                        65535});
+  }
+  get_state().pool.inherit_holdings(holdings);
+  std::uint32_t refusal_count = 0;
+  for (std::uint32_t index = 0; index < kSubscriberCount; ++index) {
+    const Endpoint source{{kSubscriberA.address.value + index}, 5000};
+    refusal_count += send(make_udp(source, kServer)) == "pool_exhausted+icmp" ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0U), "refusal_count");
 }
 
 // The address has 63 blocks. Every second holder takes a spare block before its first mapping.
