@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t kMaxVerifiedSegmentsPerStep = 1024;        // More than a burst adds.
 constexpr MonotonicNs kFirstReportDelayNs = 3 * kMillisecondNs;  // Doubles after each send.
 constexpr MonotonicNs kMaxClockSampleAgeNs = 50 * kMillisecondNs;
-constexpr unsigned kMaxReportSendCount = 10;
+constexpr unsigned kMaxReportSendCount = 10;  // In one generation.
 
 }  // namespace
 
@@ -98,24 +98,26 @@ void SegmentVerifier::send_reports(MonotonicNs now_ns) {
   next_scan_ns_ = now_ns + kMillisecondNs;
   bool has_sent = false;
   for (auto& [key, report] : reports_) {
-    if (report.generation == client_.get_generation() && client_.are_counts_answered(report.count_sequence)) {
-      report.send_count = kMaxReportSendCount;
-      continue;
+    const bool is_repetition = report.generation == client_.get_generation();
+    report.is_finished = is_repetition && client_.are_counts_answered(report.count_sequence);
+    const bool is_lost = report.generation && !is_repetition;
+    if (report.is_finished || (!is_lost && now_ns < report.next_send_ns)) continue;
+    report.is_finished = find_reset_slot(report.segment, report.burst) == nat::kNoSlot;
+    if (report.is_finished) continue;
+    if (!is_repetition) {
+      report.generation = client_.get_generation();
+      report.count_sequence = client_.get_next_count_sequence();
+      report.send_count = 0;
     }
-    if (now_ns < report.next_send_ns) continue;
-    const bool is_repetition =
-        std::exchange(report.generation, client_.get_generation()) == client_.get_generation();
-    if (find_reset_slot(report.segment, report.burst) == nat::kNoSlot) {
-      report.send_count = kMaxReportSendCount;
-      continue;
+    if (report.send_count < kMaxReportSendCount) {
+      send_segment(report.segment, report.burst);
+      has_sent = true;
+      ++report.send_count;
     }
-    send_segment(report.segment, report.burst);
-    has_sent = true;
-    if (!is_repetition) report.count_sequence = client_.get_next_count_sequence();
-    report.next_send_ns = now_ns + (1 << ++report.send_count) * kFirstReportDelayNs;
+    report.next_send_ns = now_ns + (1 << report.send_count) * kFirstReportDelayNs;
   }
   if (has_sent) request_acknowledgment(now_ns);
-  std::erase_if(reports_, [](const auto& entry) { return entry.second.send_count == kMaxReportSendCount; });
+  std::erase_if(reports_, [](const auto& entry) { return entry.second.is_finished; });
 }
 
 }  // namespace ftnat::datapath

@@ -6,8 +6,8 @@
 // (reset_times.h).
 //
 // A report has no answer, but the primary runs a holder's messages in order, so the answer to later counts
-// acknowledges it. Until then it is repeated, for about 3 s of read leases. It must not be after that, since
-// the next primary does not know when the RST passed.
+// acknowledges it. Until then it is kept, and each generation repeats it at once: a node that is on time
+// again counts as having reported its segments (group/lost_report_detector.h).
 //
 // A node without a lease may never get another. It reports all of its segments, and the primary verifies
 // them.
@@ -76,6 +76,7 @@ class SegmentVerifier {
     // Of its first send in the latest generation.
     std::optional<std::uint32_t> generation;
     RequestSequence count_sequence = 0;
+    bool is_finished = false;  // It is acknowledged, or its connection is no longer reset.
   };
   struct UnverifiedChunk {
     std::uint32_t generation;

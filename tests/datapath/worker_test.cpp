@@ -679,6 +679,37 @@ TEST_P(WorkerTest, AReportFromLongBeforeAResetDoesNotUndoIt) {
   }
 }
 
+TEST_P(WorkerTest, AReportIsKeptUntilItIsAcknowledged) {
+  establish_connection();
+  send_segments({packet::kTcpRst});
+  HoldQueue held_frames(1);
+  MessageQueue outbox;
+  RequestClient client({.node_id = 7}, held_frames, node_.worker.get_server().get_backlog(), outbox);
+  const ResetTimeTable emitted_resets;
+  SegmentVerifier verifier(node_.state, emitted_resets, client);
+  MonotonicNs now_ns = clock_.now_ns;
+  // Returns the number of sends, all of which are lost.
+  const auto run_verifier = [&](MonotonicNs duration_ns) {
+    for (const MonotonicNs end_ns = now_ns + duration_ns; now_ns < end_ns; now_ns += kMillisecondNs)
+      verifier.verify_segments(now_ns, 0, now_ns);
+    int send_count = 0;
+    for (; !outbox.is_empty(); outbox.pop_message())
+      send_count += outbox.get_first().header.kind == MessageKind::kPackets ? 1 : 0;
+    return send_count;
+  };
+  client.handle_epoch({.epoch = 4}, {});
+  verifier.begin_burst(1, now_ns, node_.group_clock.get_time_ns(now_ns), 0);
+  verifier.add_packet({find_tcp_row().get_key(Side::kInside), {101, 501, 0, packet::kTcpAck}}, 0);
+  EXPECT_EQ(run_verifier(20 * kSecondNs), 10);
+
+  client.handle_epoch({.epoch = 4, .generation = 1}, {});
+  EXPECT_EQ(run_verifier(2 * kMillisecondNs), 1);
+  const Answer answer{.sequence = client.send_counts(now_ns), .part = Answer::Part::kCounts};
+  client.handle_answers(get_object_bytes(answer));
+  EXPECT_EQ(run_verifier(kSecondNs), 0);
+  EXPECT_FALSE(verifier.has_work(now_ns));
+}
+
 TEST_P(WorkerTest, DoesNotTransmitAfterItsLeaseIsRevoked) {
   node_.run_until_idle();
   commit_answers();
