@@ -6,4 +6,4 @@
 - **Fix.** A frame to an inside neighbour that is unresolved in its own VLAN takes the tags of the VLAN in which that address has answered last. The gateway is excluded, since each VLAN may have another router with that address.
 - **Test.** `test_a_hairpin_reaches_an_on_link_subscriber_of_another_vlan`.
 - **Cost.** None for a resolved neighbour. Such a frame takes one more lookup in an ordered map.
-- **Not covered.** A receiver that no node has learned, because it has neither asked for the group's address nor received a packet for five minutes. Asking in every VLAN would multiply a scan's ARP requests by up to 256.
+- **Not covered.** A receiver that no node has learned, because it has neither asked for the group's address nor received a packet for five minutes. Asking in every VLAN would multiply a scan's ARP requests by up to 256. `tests/known_bugs/hairpin_to_silent_subscriber_is_lost` is its expected failure.
