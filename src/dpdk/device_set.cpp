@@ -1,5 +1,7 @@
 #include "dpdk/device_set.h"
 
+#include <filesystem>
+
 #include "base/errors.h"
 #include "base/logging.h"
 #include "base/program_pages.h"
@@ -88,6 +90,14 @@ void wait_for_memif_peer(const EthernetDevice& device) {
   }
 }
 
+// Its link is down only once its peer has gone, and it connects only when it starts.
+bool is_one_time_client(const std::string& device) {
+  std::error_code error;
+  return port::is_memif_client(device) ||
+         (device.starts_with("net_virtio_user") && port::find_device_argument(device, "server") != "1" &&
+          std::filesystem::is_socket(port::find_device_argument(device, "path"), error));
+}
+
 port::DpdkDevices& open_device_set(const port::DpdkSettings& settings, std::uint32_t worker_count, int cpu) {
   // Never destroyed, since DPDK's own threads run until the process ends.
   static DeviceSet* const devices = [&] {
@@ -130,6 +140,7 @@ DeviceSet::DeviceSet(const port::DpdkSettings& settings, std::uint32_t worker_co
   for (const std::string& device : settings.list_devices()) {
     devices_.emplace_back(device, shape);
     if (port::is_memif_client(device)) wait_for_memif_peer(devices_.back());
+    if (is_one_time_client(device)) one_time_clients_.push_back(&devices_.back());
     log_info("started DPDK device {} with {} queues", devices_.back().get_name(), shape.pools.size());
   }
 }
@@ -209,13 +220,11 @@ port::DpdkQueues DeviceSet::create_queues(std::span<const SteeringConstants> con
   return queues;
 }
 
-// A memif client connects only when its device starts.
 void DeviceSet::check_connections() {
-  const std::vector<std::string> names = settings_.list_devices();
-  for (std::size_t index = 0; index < devices_.size(); ++index) {
-    if (port::is_memif_client(names[index]) && !devices_[index].is_link_up())
+  for (const EthernetDevice* device : one_time_clients_) {
+    if (!device->is_link_up())
       throw std::runtime_error(fmt::format("the peer of device {} has disconnected; a restart connects again",
-                                           devices_[index].get_name()));
+                                           device->get_name()));
   }
 }
 

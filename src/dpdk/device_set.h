@@ -39,6 +39,7 @@ class DeviceSet final : public port::DpdkDevices {
   const std::uint16_t traffic_queue_count_;  // Also the control queue's index.
   std::vector<rte_mempool*> pools_;          // Pool p belongs to worker p % worker_count_.
   std::deque<EthernetDevice> devices_;
+  std::vector<const EthernetDevice*> one_time_clients_;  // Of devices_. They cannot connect again.
 };
 
 }  // namespace ftnat::dpdk

@@ -2,12 +2,15 @@
 
 #include <rte_eal.h>
 #include <rte_errno.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "base/logging.h"
 #include "port/dpdk/dpdk_settings.h"
 
@@ -42,6 +45,25 @@ void redirect_dpdk_log() {
     return static_cast<ssize_t>(size);
   };
   rte_openlog_stream(fopencookie(nullptr, "w", {.write = write_lines}));
+}
+
+// A vhost-user server cannot bind the socket file of an earlier process, which only closing the device
+// removes.
+void remove_stale_server_socket(const std::string& device) {
+  std::string path;
+  if (device.starts_with("net_virtio_user") && port::find_device_argument(device, "server") == "1")
+    path = port::find_device_argument(device, "path");
+  if (device.starts_with("net_vhost") && port::find_device_argument(device, "client") != "1")
+    path = port::find_device_argument(device, "iface");
+  std::error_code error;
+  if (!std::filesystem::is_socket(path, error)) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.copy(address.sun_path, sizeof address.sun_path - 1);
+  // A running server does not notice a datagram socket, which gets EPROTOTYPE.
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (connect(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+      errno == ECONNREFUSED)
+    std::filesystem::remove(path);
 }
 
 struct ThreadRegistration {
@@ -107,6 +129,7 @@ void start_eal(const EalOptions& options) {
     if (!port::is_virtual_device(device) && !std::filesystem::exists("/sys/bus/pci/devices/" + name))
       throw std::runtime_error(
           fmt::format("PCI device {} does not exist; `dpdk-devbind.py --status` lists the devices", name));
+    remove_stale_server_socket(device);
   }
   if (options.uses_huge_pages) check_huge_pages(options.memory_bytes);
   redirect_dpdk_log();
