@@ -5,4 +5,4 @@
 - **Cause.** Only a file's first block lists the unlogged subscribers, so each segment began there, and the copy cut it at the same damaged block again.
 - **Fix.** Each run of intact blocks of a damaged segment becomes a file, whose first block gets the list. If the list itself is damaged, those blocks are stored without one, and prove no absence.
 - **Test.** `ConnectionRecordCopy.TheBlocksAfterADamagedOneKeepTheirListOfUnloggedSubscribers`.
-- **Cost.** A damaged segment, at most 256 MiB, is written twice, the second time without pauses.
+- **Cost.** A damaged segment, at most 256 MiB, is written twice.

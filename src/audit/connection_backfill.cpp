@@ -85,13 +85,19 @@ std::vector<std::uint8_t> read_record_chunk(const ConnectionStore& store, const 
 }
 
 // Whether the file has intact blocks up to last_batch.
-bool is_record_file_intact(const std::filesystem::path& path, BatchIndex last_batch) {
-  const ConnectionFileReader reader(path);
+bool is_record_file_intact(const ConnectionFileReader& reader, BatchIndex last_batch) {
   const auto blocks = reader.list_blocks();
   ConnectionBlock block;
   return !blocks.empty() && blocks.back().second.batches.last == last_batch &&
          std::ranges::all_of(
              blocks, [&](const auto& entry) { return reader.read_block(entry.first, entry.second, block); });
+}
+
+// Ends the chunk that began at start_ns. The log keeps at least half of the disk's and the network's time.
+void finish_record_chunk(const FileDescriptor& file, MonotonicNs start_ns) {
+  check_system_call(fdatasync(file.get()), "fdatasync");
+  const MonotonicNs pause_ns = std::min(get_monotonic_ns() - start_ns, kMaxChunkPauseNs);
+  std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns.get_value()));
 }
 
 BatchSet parse_batch_ranges(Bytes reply) {
@@ -197,21 +203,22 @@ void ConnectionBackfill::copy_segment(NodeIndex peer, const Segment& segment) {
       return;
     }
     write_all(file, chunk, path);
-    check_system_call(fdatasync(file.get()), "fdatasync");
+    finish_record_chunk(file, start_ns);
     request.segment.offset += chunk.size();
     request.segment.size_bytes -= chunk.size();
-    // The log keeps at least half of the disk's and the network's time.
-    const MonotonicNs pause_ns = std::min(get_monotonic_ns() - start_ns, kMaxChunkPauseNs);
-    std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns.get_value()));
   }
-  if (is_record_file_intact(path, segment.batches.last))
-    return publish_file(path, {segment.start_ms, segment.batches});
-  log_error("a peer's connection records of batches {} to {} are partly damaged", segment.batches.first,
-            segment.batches.last);
-  // The reader keeps the file open.
   const ConnectionFileReader reader(path);
-  std::filesystem::remove(path);
-  store_intact_blocks(reader, segment.start_ms, *peers_[peer].remaining_batches);
+  const BatchSet& missing_batches = *peers_[peer].remaining_batches;
+  if (!is_record_file_intact(reader, segment.batches.last)) {
+    log_error("a peer's connection records of batches {} to {} are partly damaged", segment.batches.first,
+              segment.batches.last);
+  } else if (!(missing_batches & BatchSet(reader.read_header(0).value().batches)).is_empty()) {
+    return publish_file(path, {segment.start_ms, segment.batches});
+  }
+  // The segment may begin with blocks that this node has, for their list of unlogged ranges. The export of
+  // release 0.5.0 takes two files with the same first batch for one.
+  std::filesystem::remove(path);  // The reader keeps the file open.
+  store_intact_blocks(reader, segment.start_ms, missing_batches);
 }
 
 void ConnectionBackfill::store_intact_blocks(const ConnectionFileReader& reader, WallTimeMs start_ms,
@@ -219,6 +226,7 @@ void ConnectionBackfill::store_intact_blocks(const ConnectionFileReader& reader,
   const std::filesystem::path path = store_.get_directory() / kPartialCopyName;
   FileDescriptor file;
   BatchRange batches;
+  std::uint64_t chunk_bytes = 0;
   const auto finish_file = [&] {
     if (!file.is_open()) return;
     check_system_call(fdatasync(std::exchange(file, {}).get()), "fdatasync");
@@ -251,6 +259,11 @@ void ConnectionBackfill::store_intact_blocks(const ConnectionFileReader& reader,
     }
     write_all(file, bytes, path);
     batches.last = header.batches.last;
+    chunk_bytes += bytes.size();
+    if (chunk_bytes < kRecordChunkBytes) continue;
+    if (stop_source_.stop_requested()) throw std::runtime_error("the node is stopping");
+    finish_record_chunk(file, get_monotonic_ns());
+    chunk_bytes = 0;
   }
   finish_file();
 }

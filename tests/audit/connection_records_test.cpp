@@ -646,6 +646,23 @@ TEST_F(ConnectionRecordCopy, TheBlocksAfterADamagedOneKeepTheirListOfUnloggedSub
   }
 }
 
+TEST_F(ConnectionRecordCopy, TheCopyOfAGapBeginsThereAlthoughItsListOfUnloggedSubscribersIsEarlier) {
+  nat::NatSettings settings{.inside_prefixes = {{{0x64400000}, 16}}};
+  settings.classes = {{.subscribers = {{{0x64400000}, 24}}, .log_connections = true}};
+  for (ConnectionStore* store : {&first_, &joined_})
+    store->set_unlogged_ranges(list_unlogged_ranges(settings));
+  record_batches(first_, 1, 70);
+  record_batches(joined_, 1, 17);
+  record_batches(joined_, 50, 70);
+  EXPECT_FALSE(copy_records(joined_, {&first_, &first_}));
+  std::vector<BatchIndex> first_batches;
+  for (const ConnectionFileName& name : list_connection_files(joined_.get_directory()))
+    first_batches.push_back(name.batches.first);
+  EXPECT_EQ(first_batches, (std::vector{BatchIndex{1}, BatchIndex{15}, BatchIndex{50}}));
+  EXPECT_EQ(summarize(look_up({"c"}, 2, 69, {{"remote", "192.0.2.1"}, {"subscriber", "100.64.0.30"}})),
+            std::pair(1UL, true));
+}
+
 TEST_F(ConnectionRecordCopy, ANewMemberTakesOverTheRetiredFilesThatAddBatches) {
   for (const auto& [node, first, last] : {std::tuple("s/retired/connections", 1, 70),
                                           {"s/retired-1/connections", 20, 30},
