@@ -20,6 +20,28 @@ std::size_t get_shard_capacity(const std::map<std::string, std::size_t>& free_sl
   return capacity;
 }
 
+std::size_t estimate_excess_table_bytes(const config::Config& config, const MemberReport* report) {
+  if (!report || report->table_capacity <= config.layout.max_connections) return 0;
+  config::Config running = config;
+  running.layout.max_connections = running.nat.max_connections = report->table_capacity;
+  const std::size_t file_bytes = config::estimate_memory_bytes(config);
+  return std::max(config::estimate_memory_bytes(running), file_bytes) - file_bytes;
+}
+
+std::map<std::string, std::uint64_t> get_usable_memory_bytes(const Fleet& fleet, const FleetState& state) {
+  std::map<std::string, std::uint64_t> memory_bytes = state.memory_bytes;
+  for (const auto& [machine, members] : state.reports) {
+    const auto memory = memory_bytes.find(machine);
+    for (const auto& [name, report] : members) {
+      const auto shard = fleet.shards.find(name);
+      if (memory != memory_bytes.end() && shard != fleet.shards.end())
+        memory->second -=
+            std::min(memory->second, estimate_excess_table_bytes(shard->second.config, &report));
+    }
+  }
+  return memory_bytes;
+}
+
 SlotAllocator::SlotAllocator(const Fleet& fleet, Placement& placement,
                              const std::set<std::string>& available_machines,
                              const std::map<std::string, std::uint64_t>& memory_bytes)

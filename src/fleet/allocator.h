@@ -18,6 +18,12 @@ inline bool is_less_loaded(std::size_t count, const Machine& machine, std::size_
   return count * other.slot_count < other_count * machine.slot_count;
 }
 
+// How much more memory than `config` needs a member has, since its table does not shrink with
+// nat.max_connections. `report` may be null.
+std::size_t estimate_excess_table_bytes(const config::Config& config, const MemberReport* report);
+// state.memory_bytes, less that excess of each machine's members.
+std::map<std::string, std::uint64_t> get_usable_memory_bytes(const Fleet& fleet, const FleetState& state);
+
 class SlotAllocator {
  public:
   // Changes `placement`, and assigns members only to available_machines, within their memory_bytes if

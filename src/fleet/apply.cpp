@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/socket.h"
 #include "config/host_check.h"
+#include "fleet/allocator.h"
 #include "fleet/fleet_file.h"
 #include "fleet/member_config.h"
 #include "fleet/size_limits.h"
@@ -95,12 +96,15 @@ void check_machine_memory(const DesiredState& current, const FleetState& state, 
   std::map<std::string, std::size_t> next_bytes;
   for (const auto& [name, placement] : current.placement.shards) {
     if (!current.is_placed(name) || !next.shards.contains(name)) continue;
-    const std::size_t current_member_bytes =
-        config::estimate_memory_bytes(current.fleet->shards.at(name).config);
-    const std::size_t next_member_bytes = config::estimate_memory_bytes(next.shards.at(name).config);
+    const config::Config& current_config = current.fleet->shards.at(name).config;
+    const config::Config& next_config = next.shards.at(name).config;
+    const std::size_t current_member_bytes = config::estimate_memory_bytes(current_config);
+    const std::size_t next_member_bytes = config::estimate_memory_bytes(next_config);
     for (const MemberPlacement& member : placement.list_slot_owners()) {
-      current_bytes[member.machine] += current_member_bytes;
-      next_bytes[member.machine] += next_member_bytes;
+      const MemberReport* report = find_report(state, name, member);
+      current_bytes[member.machine] +=
+          current_member_bytes + estimate_excess_table_bytes(current_config, report);
+      next_bytes[member.machine] += next_member_bytes + estimate_excess_table_bytes(next_config, report);
     }
   }
   for (const auto& [machine, memory_bytes] : state.memory_bytes) {

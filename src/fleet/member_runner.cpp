@@ -158,6 +158,7 @@ std::uint32_t MemberRunner::run_step() {
     report_.ledger_digest.clear();
   }
   raise_format_level(assignment);
+  report_table_capacity();
   report_disk_space(assignment.placement, status);
   report_.poll_id = assignment.placement.poll_id;
   if (!is_file_outdated_) report_.written_file_version = config_source_.file_version;
@@ -337,7 +338,7 @@ void MemberRunner::start_node(const MemberAssignment& assignment) {
     has_started_ = true;
     served_epoch_ = 0;
     started_stop_keys_ = get_stop_keys(config_);
-    started_capacity_ = config_.layout.max_connections;
+    report_.table_capacity = started_capacity_ = config_.layout.max_connections;
     started_telemetry_ = config_.telemetry;
     are_peers_outdated_ = are_foreign_addresses_outdated_ = false;
     report_.generation = config_source_.placement.get_generation();
@@ -383,6 +384,18 @@ std::optional<metrics::NodeStatus> MemberRunner::read_status() {
   if (reply) report_export_errors(status);
   if (reply) clock_offset_ms_.set(WallTimeMs{status.wall_clock_offset_ms});
   return reply;
+}
+
+// A node allocates a larger table than its file has if its group's state needs that.
+void MemberRunner::report_table_capacity() {
+  if (!process_ || (report_.role != "primary" && report_.role != "replica")) {
+    has_read_capacity_ = false;
+  } else if (!has_read_capacity_) {
+    has_read_capacity_ = capacity_step_.run([&] {
+      const json reply = process_->send_request({{"command", "limits"}});
+      report_.table_capacity = reply.at("limits").at(get_node_name(index_)).at("connection_capacity");
+    });
+  }
 }
 
 void MemberRunner::report_export_errors(const metrics::NodeStatus& status) {

@@ -64,6 +64,7 @@ class MemberRunner {
   [[nodiscard]] bool must_restart(const MemberAssignment& assignment) const;
   void raise_format_level(const MemberAssignment& assignment);
   std::optional<metrics::NodeStatus> read_status();
+  void report_table_capacity();
   void report_export_errors(const metrics::NodeStatus& status);
   void update_routes(const MemberAssignment& assignment, Epoch epoch);
   void reload_peers();
@@ -110,6 +111,7 @@ class MemberRunner {
   Epoch last_pool_epoch_ = 0;
   StopKeys started_stop_keys_;  // Of process_.
   std::uint32_t started_capacity_ = 0;
+  bool has_read_capacity_ = false;   // Since the node became a voter.
   bool is_group_protected_ = false;  // In the last status.
   MonotonicNs next_raise_ns_ = 0;
   config::TelemetryConfig started_telemetry_;
@@ -139,6 +141,7 @@ class MemberRunner {
   RetriedStep pool_step_;
   RetriedStep reload_step_;
   RetriedStep upgrade_step_{"format level of shard " + shard_};
+  RetriedStep capacity_step_{"table capacity of shard " + shard_};
   RetriedStep switchover_step_;
   RetriedStep move_step_;
   RetriedStep termination_step_;

@@ -32,8 +32,9 @@ class Planner {
         state_(state),
         timers_(timers),
         available_machines_(get_available_machines(fleet, state)),
+        memory_bytes_(get_usable_memory_bytes(fleet, state)),
         placement_(advance_placement(fleet, state, timers)),
-        allocator_(fleet, placement_, available_machines_, state.memory_bytes) {
+        allocator_(fleet, placement_, available_machines_, memory_bytes_) {
     for (auto& [name, shard] : placement_.shards) {
       groups_.push_back(
           {name, shard, get_shard_health(state, name), shard != state.placement.shards.at(name)});
@@ -352,6 +353,7 @@ class Planner {
   const FleetState& state_;
   const ExpiredTimers& timers_;
   const std::set<std::string> available_machines_;
+  const std::map<std::string, std::uint64_t> memory_bytes_;
   Placement placement_;
   SlotAllocator allocator_;
   std::vector<Group> groups_;

@@ -105,7 +105,9 @@ struct MemberReport {
   bool is_start_blocked = false;       // No node runs, and the agent cannot write its files.
   std::int64_t silence_timeout_s = 0;  // The agent renews its lease within this time. 0 if unknown.
   std::uint64_t memory_bytes = 0;      // Of the machine. 0 if unknown.
-  bool is_withdrawn = false;           // The node answers, and does not forward.
+  std::uint32_t table_capacity =
+      0;                      // Of the node. It may exceed a lowered nat.max_connections. 0 if unknown.
+  bool is_withdrawn = false;  // The node answers, and does not forward.
   // Only while a move is proposed: what the node's state needs on a disk, and what the new member's has.
   std::uint64_t required_disk_bytes = 0;
   std::uint64_t free_disk_bytes = 0;
@@ -216,6 +218,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     poll_id, written_file_version, needs_restart, failed_move_id, may_have_voted, is_abandoned,
     abandoned_incarnation, is_hook_failing, hook_error, error, is_withdrawn, required_disk_bytes,
     free_disk_bytes, is_start_blocked, silence_timeout_s, is_export_failing, memory_bytes, needs_larger_table,
-    format_level, lacks_records_of, is_peer_unreachable)
+    format_level, lacks_records_of, is_peer_unreachable, table_capacity)
 
 }  // namespace ftnat::fleet

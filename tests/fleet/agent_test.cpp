@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "config/host_check.h"
+#include "fleet/allocator.h"
 #include "fleet/apply.h"
 #include "fleet/fleet_file.h"
 #include "tests/fleet/simulated_fleet.h"
@@ -155,6 +156,25 @@ TEST_F(FleetAgentTest, ApplyRefusesATableThatLeavesNoMemoryForItsStart) {
   EXPECT_THROW(apply_file(store, next, /*may_restart=*/false, 0), InputError);
   report_memory(member_bytes + config::kLoadBufferBytes);
   EXPECT_NO_THROW(apply_file(store, next, /*may_restart=*/false, 0));
+}
+
+TEST_F(FleetAgentTest, AMemberTakesTheMemoryOfItsTableUntilItRestartsWithALoweredLimit) {
+  const Fleet& current = fleet_.get_local_fleet();
+  const Fleet lowered = parse_fleet(current.text + "\nnat.max_connections = 1000\n", current.path);
+  const std::string machine = read_placement().members[find_replica_index()].machine;
+  const auto get_excess_bytes = [&] {
+    const FleetState state = fleet_.get_store().read_state();
+    return state.memory_bytes.at(machine) - get_usable_memory_bytes(lowered, state).at(machine);
+  };
+  fleet_.store_file(lowered.text);
+  fleet_.run_for(3 * kSecondNs);
+  EXPECT_EQ(get_excess_bytes(), config::estimate_memory_bytes(current.shards.at("s0").config) -
+                                    config::estimate_memory_bytes(lowered.shards.at("s0").config));
+  EXPECT_NE(get_excess_bytes(), 0);
+  fleet_.stop_agent(machine);
+  fleet_.start_agent(machine);
+  fleet_.run_for(3 * kSecondNs);
+  EXPECT_EQ(get_excess_bytes(), 0);
 }
 
 TEST_F(FleetAgentTest, TheStatusIgnoresAnAgentThatHasBeenSilentForTwoSeconds) {

@@ -59,6 +59,8 @@ nlohmann::json NodeModel::send_request(const nlohmann::json& request, std::uint3
   if (command == "switchover")
     group_.switch_over(config::find_node(config_, request.at("target").get<std::string>()));
   if (command == "release") return {{"format_level", nat::get_release_format_level()}};
+  if (command == "limits")
+    return {{"limits", {{config_.nodes[index_].name, {{"connection_capacity", table_capacity_}}}}}};
   if (command == "release_addresses") {
     if (!group_.primary_) throw std::runtime_error("the group has no primary");
     group_.release_requests.push_back(request);

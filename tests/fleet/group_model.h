@@ -37,6 +37,7 @@ class NodeModel : public NodeProcess {
 
   GroupModel& group_;
   config::Config config_;
+  const std::uint32_t table_capacity_ = config_.layout.max_connections;
   const NodeIndex index_;
   const bool may_bootstrap_;
   bool is_running_ = true;

@@ -376,6 +376,18 @@ TEST(FleetPlanner, PlacesNoMemberBeyondAMachinesMemory) {
     EXPECT_LE(model.get_members(name).size(), 1) << name;
 }
 
+TEST(FleetPlanner, CountsATableThatIsLargerThanItsShardsLoweredLimit) {
+  FleetModel model = start_fleet(make_fleet(3, 3, 2, 1));
+  const config::Config& config = model.fleet.shards["s1"].config;
+  for (const auto& [name, machine] : model.fleet.machines) {
+    model.state.memory_bytes[name] = 2 * config::estimate_memory_bytes(config) + config::kLoadBufferBytes;
+    model.state.reports.at(name).at("s0").table_capacity = config.layout.max_connections;
+  }
+  EXPECT_TRUE(plan_placement(model.fleet, model.state, {}).shards.contains("s1"));
+  model.state.reports.at("m0001").at("s0").table_capacity *= 2;
+  EXPECT_FALSE(plan_placement(model.fleet, model.state, {}).shards.contains("s1"));
+}
+
 // The machines of a new shard's members after machine_timeout_s, if the links between these pairs are cut.
 std::string place_with_cut_links(const std::vector<std::pair<NodeIndex, NodeIndex>>& links,
                                  const std::map<std::string, Drain>& drains = {}) {
