@@ -160,5 +160,5 @@ These need a second reader themselves. They only add conditions.
 | `quarantine` and `recovery_quarantine`, a block's rest | `--block-quarantine-s 3` is a configuration, in which a recovery replaces the active subscribers | A temporary mutant with the rest of 1.75 s passed 5 of 5 runs while the subscribers stayed, since each took its lost block again. With the replacement it failed 1 of 6. So the unit test remains the reliable one |
 | `PacketChecker::record_egress` | From a pool's confirmation until its removal begins, no packet to its address may leave on the outside. The checker still reads nothing of the policy. A draining address without a live flow stays excused, since no promise dates its retirement for the checker | `IdlePoolAddressTest`, with a confirmation that the group never gave |
 
-At a load average of 50 to 320 on 32 vCPUs, 186a9066 passed the quick check 6 of 6 times, five configurations of 60 s (the three new ones among them), and eight short runs with a quarantine of 3 or 5 s.
-The long run with that quarantine preceded the replacement of the subscribers. The simulator passed 150 further seeds of its mapping faults.
+At a load average of 50 to 320 on 32 vCPUs, 186a9066 passed the quick check 6 of 6 times, six configurations of 60 s (the three new ones and the tunnel among them), and eight short runs with a quarantine of 3 or 5 s.
+The simulator passed 150 further seeds of its mapping faults.

@@ -389,8 +389,9 @@ def test_the_recovery_quarantine_is_checked_until_its_end(record, run_fields, ol
     """The port gets another endpoint, or with port_offset its block gets another subscriber."""
     record.run |= run_fields
     rebind_after_long_outage(record, settings.INSIDE_BASE + 200 + port_offset, port_offset, end_s + offset_s)
-    record.emissions = [dataclasses.replace(transit, sent=transit.sent._replace(protocol=protocol))
-                        for transit, protocol in zip(record.emissions, (old_protocol, new_protocol))]
+    record.emissions = [
+        dataclasses.replace(transit, sent=transit.sent._replace(protocol=protocol), received_s=transit.sent_s)
+        for transit, protocol in zip(record.emissions, (old_protocol, new_protocol))]
     assert len(list(CHECKS["recovery_quarantine"](record))) == violation_count
 
 
