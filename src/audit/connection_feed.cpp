@@ -1,5 +1,7 @@
 #include "audit/connection_feed.h"
 
+#include "audit/exported_event.h"
+
 namespace ftnat::audit {
 namespace {
 
@@ -32,12 +34,15 @@ void ConnectionFeed::add_due_batches(bool is_primary, std::size_t max_count, Exp
   BatchSet batches = store_.list_written_batches();
   if (!is_primary) batches = batches - primary_batches_.get().value_or(batches);
   for (BatchRange range : list_due_ranges(batches)) {
-    while (range.first <= range.last && round.connections.size() < max_count)
-      range.first = read_block(range, round) + 1;
+    while (range.first <= range.last && round.connections.size() < max_count) {
+      const std::optional<BatchIndex> last_batch = read_block(range, round);
+      if (!last_batch) return;
+      range.first = *last_batch + 1;
+    }
   }
 }
 
-BatchIndex ConnectionFeed::read_block(const BatchRange& range, ExportBatches& round) {
+std::optional<BatchIndex> ConnectionFeed::read_block(const BatchRange& range, ExportBatches& round) {
   const std::optional<ConnectionFileName> name = store_.find_file(range.get_first());
   if (!name) return range.last;  // It has just been removed, and the next round has the rest.
   BatchRange batches{range.branch_id, range.first, name->batches.last};
@@ -59,14 +64,17 @@ BatchIndex ConnectionFeed::read_block(const BatchRange& range, ExportBatches& ro
     file_position_ = {};
     return batches.last;
   }
+  const ClockError clock_error = block_.header.get_context().clock_error;
+  if (!round.connections.empty() &&
+      get_exported_error_ms(clock_error) != get_exported_error_ms(round.connection_clock_error))
+    return std::nullopt;
+  round.connection_clock_error = clock_error;
   batches.last = std::min(batches.last, range.last);
   for (const StoredConnection& record : block_.records) {
     const BatchIndex batch = block_.header.batches.first + record.batch_offset;
     if (batch >= batches.first && batch <= batches.last)
       round.connections.push_back(block_.get_event(record));
   }
-  round.connection_clock_error =
-      std::max(round.connection_clock_error, block_.header.get_context().clock_error);
   round.batches.add_range(to_cursor_range(batches));
   return batches.last;
 }

@@ -21,15 +21,16 @@ class ConnectionFeed {
                  const ExportCursor& cursor, std::atomic<std::uint64_t>& dropped_count)
       : store_(store), primary_batches_(primary_batches), cursor_(cursor), dropped_count_(dropped_count) {}
 
-  // Adds the oldest due batches to `round`, up to the block that reaches max_count records. It may wait for
-  // the disk.
+  // Adds the oldest due batches to `round`, up to the block that reaches max_count records, or until the
+  // exported clock error changes. It may wait for the disk.
   void add_due_batches(bool is_primary, std::size_t max_count, ExportBatches& round);
 
  private:
   // Those of `batches` that the collector has not got, with their real branch IDs.
   [[nodiscard]] std::vector<BatchRange> list_due_ranges(const BatchSet& batches) const;
-  // Adds the first batches of `range` unless they are unreadable, and returns the last of them.
-  BatchIndex read_block(const BatchRange& range, ExportBatches& round);
+  // Adds the first batches of `range` unless they are unreadable, and returns the last of them. Returns
+  // nothing if `round` has records with another exported clock error.
+  std::optional<BatchIndex> read_block(const BatchRange& range, ExportBatches& round);
 
   ConnectionStore& store_;
   const SharedValue<std::optional<BatchSet>>& primary_batches_;

@@ -20,7 +20,7 @@ struct ExportBatches {
   BatchSet batches;
   std::vector<PositionedEvent> events;
   std::vector<nat::ConnectionEvent> connections;  // Only in a sender's round. See ConnectionFeed.
-  ClockError connection_clock_error = ClockError::kUnmeasured;  // The largest of those.
+  ClockError connection_clock_error = ClockError::kUnmeasured;  // Gives their exported bound.
 
   // `other` may have further events of the same batches.
   void add_batches(const ExportBatches& other);

@@ -74,6 +74,31 @@ TEST_F(ExportClock, AConnectionRecordKeepsTheError) {
   EXPECT_THAT(text, testing::EndsWith(" time_error_ms=4194304"));
 }
 
+TEST_F(ExportClock, ARoundHasOnlyConnectionRecordsWithTheSameError) {
+  ConnectionStore store({.directory = directory_.get_path() / "connections"});
+  const std::vector errors{ClockError::kNegligible, kHourClockError, ClockError::kNegligible};
+  for (const ClockError error : errors) {
+    add_batch();
+    log_.back().header.clock_error = error;
+    store.add_batch(log_.back().header, std::vector<nat::ConnectionEvent>(1));
+    store.write_blocks();  // A block has one error, the largest of its batches.
+  }
+  const SharedValue<std::optional<BatchSet>> primary_batches;
+  std::atomic<std::uint64_t> dropped_count{0};
+  ExportCursor cursor;
+  cursor.merge_progress({.first = {}});
+  ConnectionFeed feed(store, primary_batches, cursor, dropped_count);
+  std::vector<WallTimeMs> bounds_ms;
+  for (std::size_t index = 0; index <= errors.size(); ++index) {
+    ExportBatches round;
+    feed.add_due_batches(/*is_primary=*/true, SIZE_MAX, round);
+    bounds_ms.insert(bounds_ms.end(), round.connections.size(),
+                     get_exported_error_ms(round.connection_clock_error));
+    cursor.mark_sent(round.batches);
+  }
+  EXPECT_EQ(bounds_ms, (std::vector{WallTimeMs{0}, WallTimeMs{4'194'304}, WallTimeMs{0}}));
+}
+
 // Full messages of every template, and then the periodic repetition of all templates.
 TEST_F(ExportClock, IpfixDumpShowsTheErrorOfEveryTemplate) {
   std::vector<ExportedEvent> events;
