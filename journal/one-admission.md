@@ -85,6 +85,23 @@ With the later fixes of `src/nat` too (the port masks, a RST's time in its row, 
 | NAT64 connection | 14,399 | 14,783 | 2.7% |
 | Its replay | 4,859 | 5,144 | 5.9% |
 
-`instruction_load` has no figure for an opening alone. If all 205 added instructions of a connection were its opening's, that would be the bound.
-
 On that code, `BurstProperty` with all features passed the 2,000 seeds from `FTNAT_FIRST_SEED=700000` at each format level, and `AdmissionProperty` 2,007 at each.
+
+### An opening alone
+
+`instruction_load` also sends 40,000 first packets, half of them SYNs and half UDP, to the primary's worker while the time stands still. For 0.5.0, that change of the load was applied to 756b5d5f.
+The second column is 186a9066 with [the fix of the subscriber's RSTs](bugs/crash-loop-fills-quota-with-own-resets.md). Each is one run of callgrind, with GCC 12.
+
+| Figure | 0.5.0 | All fixes | Change |
+| --- | --- | --- | --- |
+| Steady packet | 272.7 | 275.5 | 1.0% |
+| **Opening** | 3,850 | 3,967 | 3.0% |
+| Opening, 256 classes | 4,009 | 4,125 | 2.9% |
+| Connection, with its opening | 9,190 | 9,453 | 2.9% |
+| Its replay | 4,457 | 4,684 | 5.1% |
+| Steady NAT64 packet | 637.4 | 652.3 | 2.3% |
+| **NAT64 opening** | 6,069 | 6,420 | 5.8% |
+| NAT64 connection | 14,399 | 14,870 | 3.3% |
+| Its replay | 4,859 | 5,231 | 7.6% |
+
+The difference includes every other change between the two commits, so it is not the verdict fixes' alone.

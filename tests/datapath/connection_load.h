@@ -116,6 +116,16 @@ class ConnectionLoad {
     send_frames(frames, measure_stage);
   }
 
+  // Sends only the first packets of kOpeningsPerBurst new connections. The time stands still, so none
+  // expires.
+  template <class Meter>
+  void run_opening_burst(Meter measure_stage) {
+    std::array<Frame, kOpeningsPerBurst> frames;
+    for (std::size_t index = 0; index < frames.size(); ++index)
+      frames[index] = build_frame(create_flow(), kSegments[0], index);
+    send_frames(frames, measure_stage);
+  }
+
   static constexpr auto kRunUnmeasured = [](Stage /*stage*/, const auto& run_stage) { run_stage(); };
 
  private:

@@ -40,6 +40,8 @@ bool run_load(std::uint32_t class_count, bool is_ipv6, const std::string& suffix
     load->run_steady_burst(ConnectionLoad::kRunUnmeasured);
   count_instructions("steady_packet" + suffix, kMaxBurstSize,
                      [&] { load->run_steady_burst(create_meter(Stage::kPrimary)); });
+  count_instructions("opening" + suffix, kOpeningsPerBurst,
+                     [&] { load->run_opening_burst(create_meter(Stage::kPrimary)); });
   CALLGRIND_STOP_INSTRUMENTATION;
   return !load->has_failed;
 }

@@ -1,4 +1,4 @@
-"""Bounds the instructions of a steady packet and of a connection's life, as callgrind counts them."""
+"""Bounds callgrind's count of the instructions of a steady packet, an opening and a connection's life."""
 
 import os
 import re
@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 # Of GCC 12's release build. A change that moves a figure on purpose updates it here.
-EXPECTED_COUNTS = {"steady_packet": 270, "connection": 9050, "connection_replay": 4790,
+EXPECTED_COUNTS = {"steady_packet": 270, "connection": 9050, "connection_replay": 4790, "opening": 3970,
                    "steady_packet_nat64": 630, "connection_nat64": 15400, "connection_replay_nat64": 4800}
 MAX_RATIO = 1.1
 MIN_RATIO = 0.8  # After an optimization, the upper bound must follow.
