@@ -1,5 +1,7 @@
 // Remote hosts cannot use up the table, a subscriber's quota or its connection rate, or keep its mappings
 // open.
+#include <gtest/gtest-spi.h>
+
 #include "tests/conformance/fixture.h"
 
 namespace ftnat::test {
@@ -124,6 +126,28 @@ TEST_P(InboundQuota, AFloodOfManySubscribersLeavesRoomForTheOthers) {
   for (std::uint32_t index = kFloodedCount; index < externals.size(); ++index)
     EXPECT_EQ(send(make_udp(kOtherServer, externals[index])), "pass");
   EXPECT_LE(get_state().get_unverified_count(), layout.max_connections / 2);
+}
+
+TEST_P(InboundQuota, ExpectedFailureCompleteHandshakesWithManyForwardsFillTheTable) {
+  constexpr std::uint16_t kForwardCount = 10;
+  layout.max_connections = kForwardCount * kQuota;
+  settings.max_connections_per_subscriber = kQuota;
+  for (std::uint16_t index = 1; index <= kForwardCount; ++index) {
+    settings.static_mappings.push_back(
+        {packet::Protocol::kTcp, {{kSubscriberA.address.value + index}, 80}, {kFirstExternal, index}});
+  }
+  for (const nat::StaticMapping& forward : settings.static_mappings) {
+    for (std::uint16_t index = 0; index < kQuota; ++index) {
+      const PacketSpec request =
+          make_request(packet::Protocol::kTcp, get_nth_remote(index), forward.external);
+      if (send(request) != "pass") continue;
+      const PacketSpec answer = make_reply(received);
+      deliver(answer);
+      deliver(make_next_segment(request, packet::kTcpAck, answer));
+    }
+  }
+  advance_seconds(3600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(send(make_udp(kSubscriberA, kServer)), "pass"), "table_full");
 }
 
 TEST_P(InboundQuota, FloodFromFixedSourcesGivesWayToLaterConnections) {

@@ -259,6 +259,25 @@ TEST_P(Portless, AnEndedRowBecomesARestInAFullTable) {
   check_replay();
 }
 
+// A reload that gives the subscriber a static address waits for that removal.
+TEST_P(Portless, ExpectedFailureAnEndedRowStaysIfALoweredLimitLeavesNoSlotForItsRest) {
+  constexpr std::uint32_t kLoweredLimit = 20;
+  use_one_address();
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  const packet::FlowKey key =
+      packet::make_flow_key(request.source, request.destination, request.protocol, Side::kInside);
+  deliver(request);
+  for (std::uint32_t port = 1; port < 2 * nat::get_max_slot_count(kLoweredLimit); ++port)
+    deliver(make_udp({kSubscriberB.address, static_cast<std::uint16_t>(port)}, kServer));
+  settings.max_connections = kLoweredLimit;
+  reload_settings();
+  end_connection(key);
+  pass_time(5);
+  const bool is_removed = get_state().find_connection(key).slot == nat::kNoSlot;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_removed), "is_removed");
+  EXPECT_EQ(send(make_esp(kSubscriberB, kServer)), "remote_in_use");
+}
+
 TEST_P(Portless, ARestingRemoteHostKeepsNoSubscriberOnAFullAddress) {
   use_one_address();
   settings.port_block_size = 32'256;
