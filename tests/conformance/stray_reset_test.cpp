@@ -33,6 +33,11 @@ class StrayReset : public Tcp {
     received = read_translation(spec, result.frames.at(0).bytes);
     return "pass";
   }
+  nat::Connection get_row() {
+    return get_state()
+        .find_connection(packet::make_flow_key(kSubscriberA, kServer, packet::Protocol::kTcp, Side::kInside))
+        .version.row;
+  }
   // Lets the sweeper run, without a packet of the connection.
   void idle_for(int duration_s) {
     for (; duration_s > 0; duration_s -= 5) advance_seconds(5);
@@ -48,6 +53,49 @@ class StrayReset : public Tcp {
   std::uint16_t last_port_ = 0;
 };
 FTNAT_INSTANTIATE_STATEFUL(StrayReset);
+
+// A primary of 0.5.0 leaves the auxiliary word to the 5-tuple's next connection.
+TEST_P(StrayReset, TheStoredTimeOfAResetIsNoPeerNonce) {
+  for (const double delay_s : {1.0, 1.0015, 100.0, 100.0015}) {
+    run_after_handshake({});
+    nat::Connection established = get_row();
+    run_exchange({{kServerSide, packet::kTcpRst, 501, 0, "pass", delay_s}});
+    established.auxiliary = get_row().auxiliary;
+    ASSERT_NE(established.auxiliary, 0U);
+    EXPECT_EQ(established.get_peer_nonce(), 0U) << delay_s;
+  }
+}
+
+TEST_P(StrayReset, OnlyTheSubscribersDemotedResetIsReclaimedAfterTheClosedTimeout) {
+  const auto get_reclaim_delay_ms = [&] {
+    const nat::Connection row = get_row();
+    EXPECT_TRUE(row.has_unconfirmed_reset);
+    return nat::kTickMs * (row.get_reclaim_tick(get_state().get_policy().get_timeouts(row)) - row.auxiliary);
+  };
+  const auto demote_reset = [&](bool pins_row) { send_hint(get_row().make_reset_demotion(pins_row)); };
+  const Segment own_reset = {kClientSide, packet::kTcpRst, 101, 0};
+  const Segment own_data = {kClientSide, packet::kTcpAck, 101, 501, "pass", 0, 7, /*payload_length=*/1};
+  run_after_handshake({kUnconfirmedReset});
+  const GroupTimeMs transitory_delay_ms = get_reclaim_delay_ms();
+  for (const bool pins_row : {false, true}) {
+    run_after_handshake({{kServerSide, packet::kTcpRst, 501, 0}});
+    demote_reset(pins_row);
+    EXPECT_EQ(get_reclaim_delay_ms(), transitory_delay_ms);
+
+    run_after_handshake({own_reset});
+    demote_reset(/*pins_row=*/false);
+    demote_reset(pins_row);
+    const GroupTimeMs closed_delay_ms = get_reclaim_delay_ms();
+    EXPECT_NEAR(closed_delay_ms.get_value(), 135'000, nat::kTickMs.get_value());
+    run_exchange({own_data});
+    EXPECT_EQ(get_reclaim_delay_ms(), transitory_delay_ms);
+
+    run_after_handshake({own_reset});
+    demote_reset(pins_row);
+    run_exchange({make_server_data("pass", 0), kUnconfirmedReset});
+    EXPECT_EQ(get_reclaim_delay_ms(), transitory_delay_ms);
+  }
+}
 
 TEST_P(StrayReset, ResetsAndFinsWithABadChecksumAreTranslatedAndChangeNothing) {
   for (const std::size_t offset : {kIpChecksumOffset, kTcpChecksumOffset}) {

@@ -495,7 +495,7 @@ class CrashLoopTest : public StaleRowTest {
     int refused_count = 0;
     for (std::uint16_t index = 1; index <= crash_count; ++index) {
       if (open_connection(index)) {
-        EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2001, 0));
+        EXPECT_TRUE(send_segment(reset_sender_, kTcpRst, reset_sender_ == Side::kInside ? 1001 : 2001, 0));
       } else {
         ++refused_count;
       }
@@ -518,6 +518,8 @@ class CrashLoopTest : public StaleRowTest {
     for (std::uint16_t age = 0; age < kLimit / 2; ++age)
       EXPECT_TRUE(has_pinned_row(kCrashCount - age)) << age;
   }
+
+  Side reset_sender_ = Side::kOutside;
 };
 
 TEST_F(CrashLoopTest, ThePinsDoNotFillTheConnectionQuota) {
@@ -544,6 +546,33 @@ TEST_F(CrashLoopTest, ThePinsDoNotKeepAllBlocksOfAnAddress) {
   EXPECT_TRUE(open_connection(0));
   --flow_.inside.address.value;
   EXPECT_TRUE(has_pinned_row(1));
+}
+
+TEST_F(CrashLoopTest, ThePinsOfTheSubscribersResetsCountAfterTheClosedTimeout) {
+  transitory_timeout_ms_ = 200'000;  // Longer than the loop.
+  reset_sender_ = Side::kInside;
+  start_with_limit(&nat::NatSettings::max_ports_per_subscriber);
+  check_pin_limit();
+}
+
+TEST_F(CrashLoopTest, ThePinsOfInboundResetsStayForTheTransitoryTimeout) {
+  transitory_timeout_ms_ = 200'000;
+  start_with_limit(&nat::NatSettings::max_ports_per_subscriber);
+  ASSERT_EQ(run_crash_loop(6), 0);  // Longer than the window of one crash.
+  edit_settings([](nat::NatSettings& settings) { settings.max_ports_per_subscriber = 6; });
+  run_rounds(4);
+  switch_primary(2);
+  world_.scheduler.run_for(15 * kSecondNs);
+  EXPECT_TRUE(has_pinned_row(1));
+}
+
+TEST_F(CrashLoopTest, AtLevelZeroTheSubscribersResetsAreReclaimedAfterTheClosedTimeout) {
+  for (Machine& machine : world_.machines) machine.newest_level = 0;
+  transitory_timeout_ms_ = 200'000;
+  closed_timeout_ms_ = 2000;
+  reset_sender_ = Side::kInside;
+  start_with_limit(&nat::NatSettings::max_ports_per_subscriber);
+  EXPECT_EQ(run_crash_loop(kLimit + 4), 0);
 }
 
 TEST_F(CrashLoopTest, ThePinsOfOneCrashStayInAFullQuota) {

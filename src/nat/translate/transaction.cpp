@@ -631,8 +631,8 @@ ConnectionChange Transaction::plan_pcp_peer() {
   if (!find_own_connection() || !after.is_live(record_.time_ms) || after.has_flag(Connection::kWaitsForDisk))
     return ConnectionChange::kNone;
   const auto input = std::bit_cast<PcpInput>(record_.input.tcp);
-  if (policy_.get_data().format_level >= 1 && after.can_store_peer_nonce() && after.auxiliary == 0)
-    after.auxiliary = input.get_peer_nonce();
+  if (policy_.get_data().format_level >= 1 && after.can_store_peer_nonce() && after.get_peer_nonce() == 0)
+    after.set_peer_nonce(input.get_peer_nonce());
   if (input.lifetime_s > after.get_remaining_ms(record_.time_ms) / 1000)
     after.refresh_idle_timer(record_.time_ms, policy_.get_timeouts(after));
   return after == changes_.old_connection ? ConnectionChange::kNone : ConnectionChange::kUpdate;
