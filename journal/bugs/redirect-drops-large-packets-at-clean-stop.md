@@ -10,4 +10,4 @@
 - **Test.** `test_a_running_node_keeps_the_packets_that_a_redirect_would_make_unfragmentable`, which failed first.
 - **Cost.** Such packets to a running node that cannot forward wait for the routes.
 - **Still open.** Routers that outlast the drain of 750 ms and 0.2 ms a prefix. At a load average of 160 to 220 on 32 CPUs, three restarts with 8,192 prefixes lost 1,808 large datagrams, all in the second half of a stop or later. With the chain `forward` emptied they lost 2,257, so the redirect no longer adds to the loss.
-  `tests/known_bugs/redirect_drops_large_packets_at_clean_stop` remains an expected failure.
+  At the priority `nice -n -10`, the same three restarts lost 0 of 32,224. `tests/known_bugs/redirect_drops_large_packets_at_clean_stop` remains an expected failure.

@@ -168,6 +168,16 @@ def test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative(nat64_ne
     group.wait_for_protection()
 
 
+def test_the_routers_learn_a_nodes_new_ipv6_address(nat64_network: Nat64Network) -> None:
+    network = nat64_network
+    group = Group(network, GroupOptions(nat64_keys=NAT64_KEYS))
+    network.configure("a", "address add 2001:db8:0:1::9/64 dev inside nodad",
+                      "address delete 2001:db8:0:1::1/64 dev inside")
+    for router in ROUTERS["inside"]:
+        wait_until(lambda: "via 2001:db8:0:1::9" in network.run(router, "ip -6 route"), "new next hop")
+    group.wait_for_protection()
+
+
 @pytest.mark.parametrize("nat64_network", ["bird", "dpdk"], indirect=True)
 def test_a_node_that_does_not_announce_the_nat64_prefix_is_not_protected(nat64_network: Nat64Network) -> None:
     network = nat64_network

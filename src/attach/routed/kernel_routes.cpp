@@ -1,6 +1,7 @@
 #include "attach/routed/kernel_routes.h"
 
 #include <fstream>
+#include <utility>
 
 #include "base/socket.h"
 
@@ -14,15 +15,23 @@ KernelRoutes::KernelRoutes(const port::Interface& interface, std::uint32_t table
   if (reads_ipv6) {
     ipv6_.emplace(interface, table);
     solicitor_.emplace(interface);
-    read_own_ipv6_addresses();
+    read_own_ipv6_addresses(0);
   }
   set_destinations(destinations);
 }
 
-std::vector<Ipv6Address> KernelRoutes::read_own_ipv6_addresses() {
+std::vector<Ipv6Address> KernelRoutes::read_own_ipv6_addresses(MonotonicNs now_ns) {
+  constexpr MonotonicNs kSessionResetNs = 1500 * kMillisecondNs;  // Longer than BFD needs to expire.
   std::ifstream table("/proc/thread-self/net/if_inet6");
   OwnIpv6Addresses addresses = parse_own_ipv6_addresses(table, interface_index_);
-  is_ipv6_address_pending_.set(addresses.is_global_address_pending);
+  // BIRD keeps a session's next hop, which may be the removed address. New sessions need another one.
+  if (!addresses.stable_global.empty()) {
+    for (const Ipv6Address address : std::exchange(stable_ipv6_addresses_, addresses.stable_global)) {
+      if (std::ranges::count(stable_ipv6_addresses_, address) == 0)
+        session_reset_end_ns_ = now_ns + kSessionResetNs;
+    }
+  }
+  is_ipv6_address_pending_.set(addresses.is_global_address_pending || now_ns < session_reset_end_ns_);
   std::vector<Ipv6Address> global_addresses;
   std::ranges::copy_if(addresses.usable, std::back_inserter(global_addresses), is_routable_unicast);
   if (!global_addresses.empty()) global_ipv6_addresses_.set(std::move(global_addresses));
@@ -44,7 +53,7 @@ MonotonicNs KernelRoutes::step(MonotonicNs now_ns) {
   ipv4_.update_routes(now_ns);
   if (ipv6_) ipv6_->update_routes(now_ns);
   if (solicitor_)
-    solicitor_->solicit_gateways(get_ipv6_routes()->gateway_macs, read_own_ipv6_addresses(), now_ns);
+    solicitor_->solicit_gateways(get_ipv6_routes()->gateway_macs, read_own_ipv6_addresses(now_ns), now_ns);
   progress_count_.add();
   return now_ns + kMaxWaitNs;
 }

@@ -24,6 +24,8 @@ OwnIpv6Addresses parse_own_ipv6_addresses(std::istream& table, int interface_ind
     if (is_tentative) continue;
     addresses.usable.push_back(
         {std::stoull(digits.substr(0, 16), nullptr, 16), std::stoull(digits.substr(16), nullptr, 16)});
+    if (scope == kGlobalScope && (flags & IFA_F_TEMPORARY) == 0)
+      addresses.stable_global.push_back(addresses.usable.back());
   }
   addresses.is_global_address_pending = has_tentative_global && !has_usable_global;
   return addresses;

@@ -9,6 +9,7 @@ namespace ftnat::attach {
 
 struct OwnIpv6Addresses {
   std::vector<Ipv6Address> usable;
+  std::vector<Ipv6Address> stable_global;  // Of the usable ones, those that are global and not temporary.
   // It has no usable global address, and duplicate address detection has not ended for one.
   bool is_global_address_pending = false;
 };

@@ -183,7 +183,8 @@ std::string_view RoutedAttachment::get_path_fault(MonotonicNs /*now_ns*/) {
                                        "the outside link delays packets, which has ended its sessions"};
   // First, since this node may end its BFD sessions because of these.
   if (announcer_.get_zebra_guard().is_blocking_bgp()) return kStalledZebraFault;
-  if (routes_[0].is_ipv6_address_pending()) return "the inside interface's IPv6 address is tentative";
+  if (routes_[0].is_ipv6_address_pending())
+    return "the inside interface's IPv6 address is tentative or has just changed";
   if (get_unsent_change() != UnsentChange::kNone) {
     return std::ranges::count(sessions_, StaleRoutes::kAll, &SessionMonitor::get_stale_routes) != 0
                ? kStaleRoutesFault
