@@ -48,8 +48,7 @@ std::optional<BatchIndex> ConnectionFeed::read_block(const BatchRange& range, Ex
   BatchRange batches{range.branch_id, range.first, name->batches.last};
   try {
     const ConnectionFileReader reader(store_.get_directory(), *name);
-    if (std::exchange(file_position_, name->batches.get_first()) != name->batches.get_first() ||
-        range.get_first() < block_position_)
+    if (std::exchange(file_name_, name->format()) != name->format() || range.get_first() < block_position_)
       block_offset_ = 0;
     std::optional<ConnectionBlockHeader> header;
     while ((header = reader.read_header(block_offset_)) && header->batches.last < range.first)
@@ -61,7 +60,7 @@ std::optional<BatchIndex> ConnectionFeed::read_block(const BatchRange& range, Ex
   } catch (const std::runtime_error& error) {
     log_error("the export leaves connection records to the other nodes: {}", error.what());
     store_.report_unreadable_batches(batches);
-    file_position_ = {};
+    file_name_.clear();
     return batches.last;
   }
   const ClockError clock_error = block_.header.get_context().clock_error;

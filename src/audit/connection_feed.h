@@ -38,7 +38,7 @@ class ConnectionFeed {
   std::atomic<std::uint64_t>& dropped_count_;
   std::uint64_t removed_file_count_ = 0;
   // The block that was read last, to save a search from the start of its file.
-  LogPosition file_position_;
+  std::string file_name_;  // Two files may have the same first batch.
   LogPosition block_position_;
   std::uint64_t block_offset_ = 0;
   ConnectionBlock block_;

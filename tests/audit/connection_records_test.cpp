@@ -445,6 +445,22 @@ TEST_F(ConnectionRecords, AReplicaExportsWhatThePrimaryCannotRead) {
   }
 }
 
+TEST_F(ConnectionRecords, TheExportDistinguishesTwoFilesWithOneFirstBatch) {
+  ConnectionStore store(make_options("a"));
+  ConnectionStore other(make_options("b"));
+  record_skewed_file(other, 1, 70, -WallTimeMs{1},
+                     /*is_measured=*/false);  // The store prefers the later file.
+  for (const auto& [first, last] : {std::pair(1, 2), {3, 4}, {5, 17}}) record_batches(store, first, last);
+  store.write_blocks(/*is_final=*/true);
+  std::filesystem::copy(other.get_directory(), store.get_directory());
+  store.report_added_file(1);
+  store.write_blocks();
+  std::multiset<std::uint16_t> batches;
+  export_batches(store, store, batches);
+  EXPECT_EQ(batches.size(), 70);
+  EXPECT_EQ(store.get_statistics().read_error_count, 0);
+}
+
 TEST_F(ConnectionRecords, AnUnreadableOpenFileStopsNoLaterRecord) {
   {
     ConnectionStore crashed(make_options("a"));
