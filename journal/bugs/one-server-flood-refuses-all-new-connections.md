@@ -8,3 +8,6 @@
 - **A gap in that fix** was found by a second tester (`server_flood_of_reset_fragments_is_not_shed`): a fragmented or corrupt RST never changes its row, so each was the first. The exemption now asks `is_unreliable_ending`, as the packet path does.
 - **Test.** `ServerLoadShedding.*`. Four cases failed before their fixes, and the fifth guards the exemption. On a host with a load average of 180, the script's three variants then cost the others 0.1%, 4.6% and 3.1%.
 - **Cost.** While a server is heavy, each of its packets is judged once more, and its fragments and watermark steps are dropped for all of its clients.
+- **What remains.** A third tester (a model) found that fragments with RST are still shed only in part. At 450,000 packets a second, with nodes 14 ms apart and a load average of 80 to 460, the others lost 8% to 31%, and at most 4.6% with ACK instead. At 300,000 they lost 0.5%.
+  The cause is unknown, and no fix was tried. The tester's guess is that these fragments wait for the primary and fill the buffers; it may also be that host's CPU limit.
+  `tests/known_bugs/server_flood_of_reset_fragments_is_not_shed` is the expected failure. On a host as busy, its seven runs lost 0.8, 1.8, 4.6, 8, 28, 52 and 54%, so three exceeded its bound of 10%. Its control lost nothing in three runs, and 0.5.0 lost 72%. With `RATE=600000` it lost 19%, and its control 0.3%.
