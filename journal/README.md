@@ -197,6 +197,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Are the replaced checks of 0.5.0 as strict?](replaced-checks-0.5.0.md)
 - [Are the replaced checks of 0.5.1 as strict?](replaced-checks-0.5.1.md)
 - [Which limits of 0.5.1 are bugs?](limits-of-0.5.1.md)
+- [The bugs of 0.5.0, and their states](bugs-of-0.5.0.md)
 - [An unexplained violation on a contended host](unexplained-violation-under-cpu-steal.md)
 - [The promises of 0.3.0, compared with 0.5.0](promises-of-0.5.0.md)
 - [The manual of 0.5.0, and trying its procedures](manual-of-0.5.0.md)
