@@ -1,6 +1,6 @@
 # The bugs of 0.5.0, and their states
 
-A model compiled this at cb058990 from the journal, the tests' sources and the history. **It ran nothing.** A search of the sources found every test that is named here, but whether it passes, or failed before its fix, is
+A model compiled this at 8fc3350c from the journal, the tests' sources and the history. **It ran nothing.** A search of the sources found every test that is named here, but whether it passes, or failed before its fix, is
 the claim of the linked page. `.ci/run` runs each test that is not marked. A test with `ExpectedFailure` in its name, and any test of an open bug, shows the bug.
 
 Rank 1 is lost data, a wrong answer or a security hole, rank 2 a crash, a hang or an outage beyond a promise, and rank 3 a lesser broken promise. The ranks are those of the list with which the work on 0.5.1 began,
@@ -28,11 +28,11 @@ The listed bugs:
 
 | Rank | Fixed | Partly fixed | Open, not attempted | All |
 | --- | --- | --- | --- | --- |
-| 1 | 21 | 2 | 4 | 27 |
-| 2 | 36 | 2 | 3 | 41 |
-| 3 | 19 | 3 | 2 | 24 |
-| None | 0 | 1 | 1 | 2 |
-| All | 76 | 8 | 10 | 94 |
+| 1 | 21 | 3 | 4 | 28 |
+| 2 | 36 | 2 | 4 | 42 |
+| 3 | 19 | 3 | 3 | 25 |
+| None | 0 | 0 | 1 | 1 |
+| All | 76 | 8 | 12 | 96 |
 
 No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were. The list itself excluded K7 and K13 as limits, K6 and K38 as speed ([the figures](figures-0.5.1.md)), and the rest of K46 as features.
 
@@ -348,7 +348,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`retired_copy_starves_new_member`](bugs/retired-copy-starves-new-member.md) | 2 | Fixed | `ConnectionRecordCopy.APeerStaysPendingWhileAnotherShardsRetiredRecordsTakeTheSpace` | |
 | [`two_damaged_blocks_truncate_copy`†](bugs/two-damaged-blocks-truncate-copy.md) | 3 | Fixed | `ConnectionRecordCopy.TheBlocksAfterADamagedOneKeepTheirListOfUnloggedSubscribers` | |
 | [`lowered_limit_overcommits_machine`](bugs/lowered-limit-overcommits-machine.md) | 2 | Fixed | `FleetPlanner.CountsATableThatIsLargerThanItsShardsLoweredLimit` | Not under an agent of 0.5.0 |
-| [`copied_records_look_damaged`†](bugs/copied-records-look-damaged.md) | None | Partly fixed | `ConnectionRecordCopy.TheCopyOfAGapBeginsThereAlthoughItsListOfUnloggedSubscribersIsEarlier` | After a rollback, 0.5.0 can misread two files with one first batch. No test shows that |
+| [`copied_records_look_damaged`†](bugs/copied-records-look-damaged.md) | 1 | Partly fixed | `ConnectionRecordCopy.TheCopyOfAGapBeginsThereAlthoughItsListOfUnloggedSubscribersIsEarlier` | After a rollback, 0.5.0 can misread two files with one first batch. No test shows that |
 
 ### Late finds
 
@@ -361,5 +361,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`unused_ipv6_address_expiry_stops_all_traffic`†](bugs/unused-ipv6-address-expiry-stops-all-traffic.md) | 2 | Open, not attempted | None | |
 | [`renumbering_a_stopped_node_black_holes_flows`](bugs/renumbering-a-stopped-node-black-holes-flows.md) | 2 | Open, not attempted | None | |
 | [`new_zebra_unblocks_orphaned_bgpd`](bugs/new-zebra-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | None | |
+| [`apply_ignores_memory_of_stopped_machine`](bugs/apply-ignores-memory-of-stopped-machine.md) | 2 | Open, not attempted | None | |
 | [`protected_behind_closed_ipv4_fence`](bugs/protected-behind-closed-ipv4-fence.md) | 3 | Open, not attempted | None | It takes a wrong filter |
 | [`recovery_ends_previous_groups_quarantine`](bugs/recovery-ends-previous-groups-quarantine.md) | 3 | Open, not attempted | None | |
+| [`interrupted_removal_fails_with_mixed_releases`†](bugs/interrupted-removal-fails-with-mixed-releases.md) | 3 | Open, not attempted | None | It fails safely |
