@@ -307,7 +307,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`crash_loop_fills_quota_with_own_resets`†](bugs/crash-loop-fills-quota-with-own-resets.md) | 2 | Fixed | `CrashLoopTest.ThePinsOfTheSubscribersResetsCountAfterTheClosedTimeout` | |
 | [`one_way_mtu_loses_reports`](bugs/one-way-mtu-loses-reports.md) | 1 | Fixed | `WorkerTest.AReportIsKeptUntilItIsAcknowledged` | |
 | [`large_lease_loses_challenge_acks`](bugs/large-lease-loses-challenge-acks.md) | 1 | Fixed | `LongElectionTimeoutTest` | |
-| [`long_fault_and_one_crash_end_pins`†](bugs/long-fault-and-one-crash-end-pins.md) | 1 | Fixed | `CrashLoopTest.ThePinsOfAFaultStayInAFullQuotaIfItEndsInACrashAfter20Seconds` | |
+| [`long_fault_and_one_crash_end_pins`†](bugs/long-fault-and-one-crash-end-pins.md) | 1 | Partly fixed | `LongFaultTest.ACrashEndsNoPinOfStalledStreams`, `LongFaultTest.ExpectedFailureACrashEndsThePinsOfStalledThreads` | Stalled threads, and a node that stays degraded |
 
 ### Records, commands, upgrades and the fleet
 
@@ -354,10 +354,11 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 
 | Case | Rank | State | Test | What remains, or a condition |
 | --- | --- | --- | --- | --- |
-| [`restarted_successor_skips_reset_scan`](bugs/restarted-successor-skips-reset-scan.md) | 1 | Open, not attempted | None | Two faults |
-| [`recovery_skips_reset_scan`](bugs/recovery-skips-reset-scan.md) | 1 | Open, not attempted | None | With `wait_for_disk` |
-| [`withdrawn_nodes_crash_pins_nothing`†](bugs/withdrawn-nodes-crash-pins-nothing.md) | 1 | Open, not attempted | None | While room is short |
-| [`short_stall_timeout_loses_challenge_acks`](bugs/short-stall-timeout-loses-challenge-acks.md) | 1 | Open, not attempted | None | With a lowered `worker_stall_timeout_ms` |
+| [`restarted_successor_skips_reset_scan`](bugs/restarted-successor-skips-reset-scan.md) | 1 | Open, not attempted | `StaleRowTest.ExpectedFailureARestartedSuccessorDoesNotRepeatAnUnfinishedScan` | Two faults |
+| [`clean_stop_gives_up_reports`](bugs/clean-stop-gives-up-reports.md) | 1 | Open, not attempted | `StaleRowTest.ExpectedFailureAStopJustAfterAStallOfItsStreamsGivesUpANodesReports` | A stop within 20 ms of a link's fault |
+| [`recovery_skips_reset_scan`](bugs/recovery-skips-reset-scan.md) | 1 | Open, not attempted | `StaleRowTest.ExpectedFailureARecoveryDemotesNoReset` | With `wait_for_disk` |
+| [`withdrawn_nodes_crash_pins_nothing`†](bugs/withdrawn-nodes-crash-pins-nothing.md) | 1 | Fixed | `StaleRowTest.ACrashOfANodeWithOneStalledWorkerPinsItsLastResets` | |
+| [`short_stall_timeout_loses_challenge_acks`](bugs/short-stall-timeout-loses-challenge-acks.md) | 1 | Fixed | `LongElectionTimeoutTest.AConnectionSurvivesAStallOfTheStaleNodesWorkers` | |
 | [`unused_ipv6_address_expiry_stops_all_traffic`†](bugs/unused-ipv6-address-expiry-stops-all-traffic.md) | 2 | Open, not attempted | None | |
 | [`renumbering_a_stopped_node_black_holes_flows`](bugs/renumbering-a-stopped-node-black-holes-flows.md) | 2 | Open, not attempted | None | |
 | [`new_zebra_unblocks_orphaned_bgpd`](bugs/new-zebra-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | None | |

@@ -27,7 +27,7 @@ class HealthMonitor {
     const MonotonicNs limit_ns = std::min(GroupContext::compute_delay_limit_ns(std::min(
                                               context_.election_timeout_ns, context_.median_timeout_ns)),
                                           context_.options.limits.read_lease_ns / 2);
-    if (is_withdrawn || condition.path.is_degraded() ||
+    if (is_withdrawn || condition.path.is_degraded() || condition.is_stall_nearly_a_fault ||
         std::max({barrier_age_ns, condition.stall_ns, condition.request_delay_ns}) > limit_ns) {
       context_.health = is_withdrawn ? Health::kWithdrawn : Health::kDegraded;
       recovery_end_ns_ = context_.now_ns + kRecoveryNs;

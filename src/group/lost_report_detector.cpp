@@ -131,7 +131,8 @@ void LostReportDetector::watch_lateness(WatchedPeer& watched, const Observation&
   const bool may_have_segments = node.health == Health::kDegraded || node.has_fault;
   if (watched.was_late && may_have_segments) watched.late_ns = now_ns;
   if (node.health > Health::kDegraded) watched.on_time_ns = now_ns;
-  if (node.health != Health::kWithdrawn) watched.has_window_of_last_segment = false;
+  // A node that is withdrawn for a fault keeps its lease.
+  if (node.health != Health::kWithdrawn || node.has_fault) watched.has_window_of_last_segment = false;
   if (!watched.was_late) {
     if (now_ns - watched.late_ns >= lease_ns * 3 / 2) watched.failure_ns = watched.late_duration_ns = 0;
     return;

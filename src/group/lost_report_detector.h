@@ -50,7 +50,7 @@ class LostReportDetector {
     MonotonicNs failure_ns = 0;             // Of this episode's last failure, or 0.
     MonotonicNs late_duration_ns = 0;       // In this episode, since that failure.
     bool was_late = false;
-    // It has been withdrawn since its episode's window was recorded, so its crash needs no second one.
+    // It has had no lease since its episode's window was recorded, so its crash needs no second one.
     bool has_window_of_last_segment = false;
   };
   // How far an incarnation's reports have come. It outlasts a silence.

@@ -49,9 +49,10 @@ struct HostCondition {
   // What keeps it from forwarding, such as "a worker is stalled". Empty if nothing does.
   std::string_view fault;
   PathQuality path;
-  MonotonicNs stall_ns = 0;          // Of the worker that is the most overdue.
-  MonotonicNs request_delay_ns = 0;  // Of the oldest request to the primary.
-  bool is_cold_replica = false;      // Its rows do not follow the log, or soon will not.
+  MonotonicNs stall_ns = 0;              // Of the worker that is the most overdue.
+  MonotonicNs request_delay_ns = 0;      // Of the oldest request to the primary.
+  bool is_stall_nearly_a_fault = false;  // stall_ns has reached half of worker_stall_timeout_ms.
+  bool is_cold_replica = false;          // Its rows do not follow the log, or soon will not.
   bool can_renew_lease = true;
   bool can_promote = true;              // False while it undoes a lost tail.
   bool is_replay_late = false;          // Its replay lag is high, whether or not it grows.

@@ -26,7 +26,7 @@ config::Config create_config(const WorldSettings& settings) {
                       .standby = settings.max_replay_ns == 0 ? config::Standby::kHot : config::Standby::kCold,
                       .replay = settings.executes_records ? config::Replay::kExecute : config::Replay::kApply,
                       .lease_ms = settings.election_timeout_ms,
-                      .worker_stall_timeout_ms = kWorkerStallTimeoutNs / kMillisecondNs,
+                      .worker_stall_timeout_ms = settings.worker_stall_timeout_ms,
                       .cold_snapshot_interval_ms = 200,
                       .row_check_interval_ms = settings.row_check_interval_ms,
                       .disk_snapshot_interval_s = 1,

@@ -40,6 +40,7 @@ struct WorldSettings {
   std::size_t log_bytes = 64 << 10;
   ForwardingLimits limits;
   std::uint32_t election_timeout_ms = 0;  // 0: adaptive.
+  std::uint32_t worker_stall_timeout_ms = kWorkerStallTimeoutNs / kMillisecondNs;
   SteeringMode steering = SteeringMode::kPrimary;
   std::uint32_t stray_percent = 0;  // Of the packets, which go to any node.
   nat::Filtering filtering = nat::Filtering::kAddressAndPortDependent;
