@@ -163,15 +163,16 @@ These need a second reader themselves. They only add conditions.
 At a load average of 50 to 320 on 32 vCPUs, 186a9066 passed the quick check 6 of 6 times, six configurations of 60 s (the three new ones and the tunnel among them), and eight short runs with a quarantine of 3 or 5 s.
 The simulator passed 150 further seeds of its mapping faults.
 
-## From 186a9066 to 66daa3fe
+## From 186a9066 to f09eeda8
 
 Model-judged, by reading the removed and changed lines. Signature changes, added cases and expected failures that became regression tests are omitted, as are the reader's own changes above.
 
 | Test | Change | Verdict | Reason |
 | --- | --- | --- | --- |
-| `test_a_node_that_is_killed_after_its_zebra_has_failed_has_no_routes` | It waits for the node's blocking rules before the kill | Equal for its subject | The status precedes the rules, so the old test killed the node in between at random. The assertions after the kill stay. A kill in that interval is the case of the next row |
+| `test_a_node_that_is_killed_after_its_zebra_has_failed_has_no_routes` | It waits for the node's blocking rules before the kill | Equal for its subject | The status precedes the rules, so the old test killed the node in between at random. The assertions after the kill stay. A kill in that interval leaves the routes, as one before the detection does, which the manual says |
 | `known_bugs/stop_after_zebra_failure_black_holes_flows` | The node must not be protected, where the script waited for that | Stricter | That status was the bug. The bound on the loss is the same |
 | `test_an_agent_without_etcd_and_free_space_announces_its_groups_new_address` | The spare machine is drained before the crash | Equal | Only the setup, which raced with the member's replacement |
 | `known_bugs/fleet_upgrade_strands_connection_records` | `run` gives it the new `--spares` | Stricter, but another case | No drain then returns a member to its records, and it must pass. The old case passed once when run for this review, and `run` no longer has it |
 | `known_bugs/cold_takeover_with_large_pool_is_slow` | It waits for three seconds without a loss before the crash | Equal | Only the setup of an expected failure |
 | `known_bugs/hairpin_between_vlans_is_lost`, `simulation/index_check_test`, `CrashLoopTest`, `attach/zebra_guard_test`, `fleet/group_model` | Moved code and new parameters | Equal | The old cases keep their input and assertions |
+| `CrashLoopTest.ThePinsOfAFaultStayInAFullQuota...`, which no release had | It became `LongFaultTest.ExpectedFailureACrashEndsThePinsOfStalledThreads`. A passing case has stalled streams instead | **Reclassified, not fixed** | That part of [its fix](bugs/long-fault-and-one-crash-end-pins.md) caused another bug and was undone. The README's known issues name the test |
