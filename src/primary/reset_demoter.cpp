@@ -68,6 +68,11 @@ bool ResetDemoter::visit_slot(const Scan& scan, nat::Executor& executor, GroupTi
     return true;
   const nat::Policy& policy = executor.get_policy();
   const GroupTimeMs reset_ms = row.get_reset_time(now_ms, policy.get_timeouts(row));
+  // A primary of release 0.5.0 leaves the stored time of an earlier RST, so the deadline is a second source.
+  nat::Connection undated_row = row;
+  undated_row.auxiliary = 0;
+  const GroupTimeMs latest_reset_ms =
+      std::max(reset_ms, undated_row.get_reset_time(now_ms, policy.get_timeouts(row)));
   // The batch does not date a RST: a repeated request may come much later, and a snapshot's rows have its
   // batch.
   const auto is_in_window = [&](bool is_reported) {
@@ -78,7 +83,7 @@ bool ResetDemoter::visit_slot(const Scan& scan, nat::Executor& executor, GroupTi
   const bool pins_row = policy.get_data().format_level >= 1 && !is_in_window(/*is_reported=*/true) &&
                         (row.is_pinned || is_in_window(/*is_reported=*/false));
   return (row.has_unconfirmed_reset && row.is_pinned == pins_row) ||
-         demote_reset(executor, scan.next_slot, row, pins_row, reset_ms);
+         demote_reset(executor, scan.next_slot, row, pins_row, latest_reset_ms);
 }
 
 bool ResetDemoter::count_pins(Census& census, const nat::NatState& state, GroupTimeMs now_ms) {

@@ -332,6 +332,22 @@ TEST_F(StaleRowTest, AResetNearTheIdleTimeoutIsPinned) {
   EXPECT_TRUE(is_row_pinned(2));
 }
 
+// Release 0.5.0 neither clears nor sets the stored time.
+TEST_F(StaleRowTest, TheStoredTimeOfAnEarlierResetDoesNotDateADemotion) {
+  transitory_timeout_ms_ = 10'000;
+  establish_connection();
+  world_.scheduler.run_for(30 * kSecondNs);
+  EXPECT_TRUE(send_segment(Side::kOutside, kTcpRst, 2500, 0));
+  run_rounds(2);
+  world_.corrupted_node = 0;
+  nat::NatState& state = get_process(0).get_components().state;
+  auto [slot, version] = state.find_connection(flow_.get_outbound_key());
+  version.row.auxiliary -= 28'000;
+  state.connections.restore(slot, version.row, version.batch);
+  get_process(1).crash();
+  EXPECT_TRUE(is_established_after_idling(0));
+}
+
 TEST_F(StaleRowTest, AResetBeforeAReloadOfTheTimeoutsIsPinned) {
   transitory_timeout_ms_ = 10'000;
   establish_connection();
