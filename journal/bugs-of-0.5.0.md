@@ -1,6 +1,6 @@
 # The bugs of 0.5.0, and their states
 
-A model compiled this at 8fc3350c from the journal, the tests' sources and the history. **It ran nothing.** A search of the sources found every test that is named here, but whether it passes, or failed before its fix, is
+A model compiled this from the journal, the tests' sources and the history. **It ran nothing.** A search of the sources found every test that is named here, but whether it passes, or failed before its fix, is
 the claim of the linked page. `.ci/run` runs each test that is not marked. A test with `ExpectedFailure` in its name, and any test of an open bug, shows the bug.
 
 Rank 1 is lost data, a wrong answer or a security hole, rank 2 a crash, a hang or an outage beyond a promise, and rank 3 a lesser broken promise. The ranks are those of the list with which the work on 0.5.1 began,
@@ -28,11 +28,11 @@ The listed bugs:
 
 | Rank | Fixed | Partly fixed | Open, not attempted | All |
 | --- | --- | --- | --- | --- |
-| 1 | 21 | 3 | 4 | 28 |
-| 2 | 36 | 2 | 4 | 42 |
-| 3 | 19 | 3 | 3 | 25 |
+| 1 | 22 | 4 | 4 | 30 |
+| 2 | 36 | 2 | 7 | 45 |
+| 3 | 19 | 3 | 5 | 27 |
 | None | 0 | 0 | 1 | 1 |
-| All | 76 | 8 | 12 | 96 |
+| All | 77 | 9 | 17 | 103 |
 
 No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were. The list itself excluded K7 and K13 as limits, K6 and K38 as speed ([the figures](figures-0.5.1.md)), and the rest of K46 as features.
 
@@ -366,3 +366,9 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`protected_behind_closed_ipv4_fence`](bugs/protected-behind-closed-ipv4-fence.md) | 3 | Open, not attempted | None | It takes a wrong filter |
 | [`recovery_ends_previous_groups_quarantine`](bugs/recovery-ends-previous-groups-quarantine.md) | 3 | Open, not attempted | None | |
 | [`interrupted_removal_fails_with_mixed_releases`†](bugs/interrupted-removal-fails-with-mixed-releases.md) | 3 | Open, not attempted | None | It fails safely |
+| [`stale_reset_time_expires_connection`†](bugs/stale-reset-time-expires-connection.md) | 1 | Open, not attempted | None | Only beside 0.5.0 |
+| [`reverted_awaited_mapping_blocks_shard`](bugs/reverted-awaited-mapping-blocks-shard.md) | 2 | Open, not attempted | None | |
+| [`crash_after_adoption_strands_records`](bugs/crash-after-adoption-strands-records.md) | 2 | Open, not attempted | None | |
+| [`tag_probes_exhaust_router_policer`†](bugs/tag-probes-exhaust-router-policer.md) | 2 | Open, not attempted | None | |
+| [`stale_reset_mark_shortens_timeout`†](bugs/stale-reset-mark-shortens-timeout.md) | 3 | Open, not attempted | None | Only beside 0.5.0 |
+| [`memif_server_node_never_restarts`](bugs/memif-server-node-never-restarts.md) | 3 | Open, not attempted | None | |
