@@ -28,11 +28,11 @@ The listed bugs:
 
 | Rank | Fixed | Partly fixed | Open, not attempted | All |
 | --- | --- | --- | --- | --- |
-| 1 | 22 | 4 | 4 | 30 |
+| 1 | 23 | 4 | 3 | 30 |
 | 2 | 36 | 2 | 7 | 45 |
 | 3 | 19 | 3 | 5 | 27 |
 | None | 0 | 0 | 1 | 1 |
-| All | 77 | 9 | 17 | 103 |
+| All | 78 | 9 | 16 | 103 |
 
 No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were. The list itself excluded K7 and K13 as limits, K6 and K38 as speed ([the figures](figures-0.5.1.md)), and the rest of K46 as features.
 
@@ -366,7 +366,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`protected_behind_closed_ipv4_fence`](bugs/protected-behind-closed-ipv4-fence.md) | 3 | Open, not attempted | None | It takes a wrong filter |
 | [`recovery_ends_previous_groups_quarantine`](bugs/recovery-ends-previous-groups-quarantine.md) | 3 | Open, not attempted | None | |
 | [`interrupted_removal_fails_with_mixed_releases`†](bugs/interrupted-removal-fails-with-mixed-releases.md) | 3 | Open, not attempted | None | It fails safely |
-| [`stale_reset_time_expires_connection`†](bugs/stale-reset-time-expires-connection.md) | 1 | Open, not attempted | None | Only beside 0.5.0 |
+| [`stale_reset_time_expires_connection`†](bugs/stale-reset-time-expires-connection.md) | 1 | Fixed | `StaleRowTest.TheStoredTimeOfAnEarlierResetDoesNotDateADemotion` | |
 | [`reverted_awaited_mapping_blocks_shard`](bugs/reverted-awaited-mapping-blocks-shard.md) | 2 | Open, not attempted | None | |
 | [`crash_after_adoption_strands_records`](bugs/crash-after-adoption-strands-records.md) | 2 | Open, not attempted | None | |
 | [`tag_probes_exhaust_router_policer`†](bugs/tag-probes-exhaust-router-policer.md) | 2 | Open, not attempted | None | |
