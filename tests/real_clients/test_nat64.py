@@ -178,6 +178,16 @@ def test_the_routers_learn_a_nodes_new_ipv6_address(nat64_network: Nat64Network)
     group.wait_for_protection()
 
 
+def test_the_removal_of_an_unused_ipv6_address_restarts_no_session(nat64_network: Nat64Network) -> None:
+    network = nat64_network
+    group = Group(network, GroupOptions(nat64_keys=NAT64_KEYS))
+    for action in ("add", "delete"):
+        network.configure("a", f"address {action} fd00:1::9/64 dev inside nodad")
+        time.sleep(1)  # The node reads its addresses every 100 ms.
+    group.wait_for_protection()
+    assert "has just changed" not in network.read_log("node-a")
+
+
 @pytest.mark.parametrize("nat64_network", ["bird", "dpdk"], indirect=True)
 def test_a_node_that_does_not_announce_the_nat64_prefix_is_not_protected(nat64_network: Nat64Network) -> None:
     network = nat64_network

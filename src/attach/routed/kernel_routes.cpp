@@ -24,12 +24,16 @@ std::vector<Ipv6Address> KernelRoutes::read_own_ipv6_addresses(MonotonicNs now_n
   constexpr MonotonicNs kSessionResetNs = 1500 * kMillisecondNs;  // Longer than BFD needs to expire.
   std::ifstream table("/proc/thread-self/net/if_inet6");
   OwnIpv6Addresses addresses = parse_own_ipv6_addresses(table, interface_index_);
-  // BIRD keeps a session's next hop, which may be the removed address. New sessions need another one.
+  // BIRD keeps a session's next hop, but does not tell which address that is. A reset on all nodes stops all
+  // traffic, so it happens only if each candidate has gone. New sessions need another address.
   if (!addresses.stable_global.empty()) {
-    for (const Ipv6Address address : std::exchange(stable_ipv6_addresses_, addresses.stable_global)) {
-      if (std::ranges::count(stable_ipv6_addresses_, address) == 0)
-        session_reset_end_ns_ = now_ns + kSessionResetNs;
-    }
+    const bool has_candidate = std::ranges::find_first_of(next_hop_candidates_, addresses.stable_global) !=
+                               next_hop_candidates_.end();
+    if (!has_candidate && !next_hop_candidates_.empty()) session_reset_end_ns_ = now_ns + kSessionResetNs;
+    // A new session adds next hops.
+    const std::int64_t next_hop_count = get_next_hop_count();
+    const bool may_have_new_session = std::exchange(last_next_hop_count_, next_hop_count) < next_hop_count;
+    if (!has_candidate || may_have_new_session) next_hop_candidates_ = addresses.stable_global;
   }
   is_ipv6_address_pending_.set(addresses.is_global_address_pending || now_ns < session_reset_end_ns_);
   std::vector<Ipv6Address> global_addresses;

@@ -41,8 +41,8 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   }
   [[nodiscard]] port::SourceMac& get_source_mac() override { return source_mac_; }
   [[nodiscard]] bool has_ipv6_routes() const { return ipv6_ && ipv6_->has_routes(); }
-  // See OwnIpv6Addresses::is_global_address_pending. Also true for a moment after the removal of one of
-  // several global addresses, or the replacement of the only one.
+  // See OwnIpv6Addresses::is_global_address_pending. Also true for a moment after the replacement of all
+  // addresses that the sessions may have as their next hop.
   [[nodiscard]] bool is_ipv6_address_pending() const { return is_ipv6_address_pending_.get(); }
   [[nodiscard]] Nat64Paths get_nat64_paths(const Ipv6Prefix& prefix) const;
   [[nodiscard]] bool has_routes() const { return ipv4_.has_routes() || has_ipv6_routes(); }
@@ -67,7 +67,9 @@ class KernelRoutes final : public Task, public port::NextHopResolver {
   std::optional<RouteReader<Ipv6Prefix>> ipv6_;
   std::optional<GatewaySolicitor> solicitor_;  // With ipv6_.
   port::SourceMac source_mac_;
-  std::vector<Ipv6Address> stable_ipv6_addresses_;  // The last OwnIpv6Addresses::stable_global that had any.
+  // OwnIpv6Addresses::stable_global when a session may last have started.
+  std::vector<Ipv6Address> next_hop_candidates_;
+  std::int64_t last_next_hop_count_ = 0;
   MonotonicNs session_reset_end_ns_ = 0;
   Relaxed<bool> is_ipv6_address_pending_;
   // The last ones stay after their removal, since the routers may still have one as their next hop.
