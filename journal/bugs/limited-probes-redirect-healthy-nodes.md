@@ -8,4 +8,4 @@
 - **Fix.** A node with a member ID sends a probe with sequence number 0 whenever it has sent no forwarded one for 50 ms. No meter counts it. `fence.nft` records it and drops it before the forward hook, since 60 a second from three nodes would exhaust the limit that the pacer has found.
 - **Test.** `RoutedLinks.ALargePoolsTagStaysCurrentAtARouterThatLimitsForwardedProbes`, and the script `limited_probes_redirect_healthy_nodes`, which now loses 0 of 18,416 datagrams.
 - **Cost.** Up to 20 small packets a second to each outside router, only with a large pool and slowed probes.
-- **Not covered.** A policer ahead of nftables' prerouting hook drops these probes too. A node can then still count as silent.
+- **Not covered.** A policer ahead of nftables' prerouting hook drops these probes too. A node can then still count as silent, as it can once [a reported loss has ended them](tag-probes-exhaust-router-policer.md).

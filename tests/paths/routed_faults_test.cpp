@@ -260,6 +260,20 @@ TEST_F(RoutedLinks, ALargePoolsTagStaysCurrentAtARouterThatLimitsForwardedProbes
   for (const Node& node : nodes) EXPECT_EQ(node.impaired_ms + node.degraded_ms, 0);
 }
 
+TEST_F(RoutedLinks, ALargePoolsTagsYieldToAPolicerThatCountsThem) {
+  for (SimulatedRouter& router : routers) {
+    router.port.rx.filters = {ethernet.create_rate_limit(50, 5, [](const port::EthernetFrame& frame) {
+      return is_forwarded_probe(frame) || is_echo_probe(frame);
+    })};
+  }
+  start_nodes();
+  for (Node& node : nodes) node.prober->set_tag({0x00010100, true});
+  run_for_ms(90'000);
+  for (Node& node : nodes) node.degraded_ms = node.impaired_ms = 0;
+  run_for_ms(30'000);
+  for (const Node& node : nodes) EXPECT_EQ(node.impaired_ms + node.degraded_ms, 0);
+}
+
 TEST_F(RoutedLinks, ARoutersCrashAndReturnImpairNoNode) {
   start_nodes();
   routers[0].port.rx.filters = {is_any_frame};

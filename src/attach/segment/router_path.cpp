@@ -60,11 +60,24 @@ void RouterPath::update_fallbacks(MonotonicNs now_ns) {
   if (is_routed_ && now_ns >= ip_silence_end_ns_) has_ip_answer_ = false;
 }
 
+// A policer ahead of fence.nft counts the tag-only probes too, and no pacer slows them down. So they end at
+// the first reported loss, for as long as the router limits the forwarded probes.
+void RouterPath::update_tag_suspension() {
+  if (tag_.member_id == 0 ||
+      forwarded_.get_pacer().get_single_interval_ns() == port::ProbePacer::kIntervalNs) {
+    are_tags_suspended_ = false;
+    return;
+  }
+  const PathMeasurement path = measure_path();
+  are_tags_suspended_ |= port::is_faulty(path) && !path.is_silent();
+}
+
 void RouterPath::send_due_probes(PaddedFrameSender& sender, const RouterAddresses& router,
                                  Ipv4Address own_address, std::uint16_t mtu, MonotonicNs now_ns) {
   if (now_ns >= next_update_ns_) {
     next_update_ns_ = now_ns + port::ProbePacer::kIntervalNs;
     update_fallbacks(now_ns);
+    update_tag_suspension();
   }
   const auto send_probe = [&](Ipv4Address destination, std::uint64_t sequence, std::size_t packet_bytes) {
     if (destination == own_address) next_tag_ns_ = now_ns + kMaxTagIntervalNs;
@@ -79,7 +92,8 @@ void RouterPath::send_due_probes(PaddedFrameSender& sender, const RouterAddresse
   };
   send_probes(forwarded_, own_address);
   // A router's limit has slowed the forwarded probes down.
-  if (tag_.member_id != 0 && now_ns >= next_tag_ns_) send_probe(own_address, kTagOnlySequence, 0);
+  if (tag_.member_id != 0 && !are_tags_suspended_ && now_ns >= next_tag_ns_)
+    send_probe(own_address, kTagOnlySequence, 0);
   if (echoed_.meter) send_probes(*echoed_.meter, router.address);
   if (!arp_.meter) return;
   const port::EthernetHeader header = sender.create_header(router.mac);

@@ -68,6 +68,7 @@ class RouterPath {
   };
 
   void update_fallbacks(MonotonicNs now_ns);
+  void update_tag_suspension();
   [[nodiscard]] const port::PathMeter& select_ip_meter() const;
 
   RandomSource random_;
@@ -75,6 +76,7 @@ class RouterPath {
   std::size_t stream_count_ = 1;
   ProbeTag tag_;
   MonotonicNs next_tag_ns_ = 0;
+  bool are_tags_suspended_ = false;
   port::PathMeter forwarded_;
   Fallback echoed_;
   Fallback arp_;
