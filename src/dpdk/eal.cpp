@@ -47,14 +47,17 @@ void redirect_dpdk_log() {
   rte_openlog_stream(fopencookie(nullptr, "w", {.write = write_lines}));
 }
 
-// A vhost-user server cannot bind the socket file of an earlier process, which only closing the device
-// removes.
+// A vhost-user or memif server cannot bind the socket file of an earlier process, which only closing the
+// device removes.
 void remove_stale_server_socket(const std::string& device) {
   std::string path;
   if (device.starts_with("net_virtio_user") && port::find_device_argument(device, "server") == "1")
     path = port::find_device_argument(device, "path");
   if (device.starts_with("net_vhost") && port::find_device_argument(device, "client") != "1")
     path = port::find_device_argument(device, "iface");
+  if (device.starts_with("net_memif") && port::find_device_argument(device, "role") == "server" &&
+      port::find_device_argument(device, "socket-abstract") == "no")
+    path = port::find_device_argument(device, "socket");
   std::error_code error;
   if (!std::filesystem::is_socket(path, error)) return;
   sockaddr_un address{.sun_family = AF_UNIX};

@@ -12,6 +12,7 @@ VIRTIO_CLIENT = "net_virtio_user{index},path={path},queues=3"
 VIRTIO_SERVER = VIRTIO_CLIENT + ",server=1"
 VHOST_SERVER = "net_vhost{index},iface={path},queues=3"
 VHOST_CLIENT = VHOST_SERVER + ",client=1"
+MEMIF_SERVER = "net_memif{index},role=server,socket={path},socket-abstract=no"
 
 
 def list_devices(network: Network, template: str) -> list[str]:
@@ -49,7 +50,8 @@ def start_node(network: Network) -> "subprocess.Popen[bytes]":
     return node
 
 
-@pytest.mark.parametrize("template", [VIRTIO_SERVER, VHOST_SERVER], ids=["virtio", "vhost"])
+@pytest.mark.parametrize("template", [VIRTIO_SERVER, VHOST_SERVER, MEMIF_SERVER],
+                         ids=["virtio", "vhost", "memif"])
 def test_a_server_starts_again_after_a_crash(network: Network, template: str) -> None:
     configure_node(network, template)
     if template == VIRTIO_SERVER:  # It waits for its client.
