@@ -15,6 +15,7 @@ sys.path.append(str(SOURCE_DIRECTORY.parents[1] / "real_clients"))
 import frr_network  # noqa: E402
 from flows import FIRST_SERVER_PORT, open_connection, receive_messages  # noqa: E402
 from group import Group, GroupOptions  # noqa: E402
+from nat64_network import NAT64_KEYS, Nat64Network  # noqa: E402
 from network import EXTERNAL_PREFIX  # noqa: E402
 from routed_network import ROUTERS, RoutedNetwork  # noqa: E402
 
@@ -55,6 +56,11 @@ def start_frr_group(directory):
     group = Group(network, GroupOptions())
     return group, [flow for index in range(16)
                    for flow in open_connection(network, FIRST_SERVER_PORT + index)]
+
+
+def start_nat64_group(directory):
+    run_shell("mount -t tmpfs tmpfs /dev/shm")
+    return Group(Nat64Network(directory).__enter__(), GroupOptions(nat64_keys=NAT64_KEYS))
 
 
 class DatagramLoad:
