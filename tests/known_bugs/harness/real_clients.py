@@ -58,6 +58,16 @@ def start_frr_group(directory):
                    for flow in open_connection(network, FIRST_SERVER_PORT + index)]
 
 
+def kill_zebra(network, node_name):
+    """Returns its command line."""
+    zebra = network.frr_daemons[node_name, "zebra"]
+    with open(f"/proc/{zebra.pid}/cmdline") as file:
+        command = file.read().replace("\0", " ")
+    zebra.kill()
+    zebra.wait()
+    return command
+
+
 def start_nat64_group(directory):
     run_shell("mount -t tmpfs tmpfs /dev/shm")
     return Group(Nat64Network(directory).__enter__(), GroupOptions(nat64_keys=NAT64_KEYS))
