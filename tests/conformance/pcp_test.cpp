@@ -1,4 +1,6 @@
 // The Port Control Protocol (RFC 6887).
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "nat/policy/policy_change.h"
@@ -384,6 +386,28 @@ TEST_P(Pcp, APeerWithAnotherNonceIsNotAuthorizedUntilTheConnectionEnds) {
   EXPECT_EQ(map_port({.inside = kSubscriberA, .remote = kServer}), external);
   advance_seconds(338);
   EXPECT_EQ(send_request(other).result, 0U);
+}
+
+TEST_P(Pcp, ExpectedFailureAtLevelZeroAPeerWithAnotherNonceSucceeds) {
+  layout.format_level = 0;
+  map_port({.inside = kSubscriberA, .remote = kServer});
+  const PcpReply reply = send_request({.inside = kSubscriberA, .last_nonce_byte = 2, .remote = kServer});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.result, kNotAuthorized), "kNotAuthorized");
+}
+
+// The endpoints' handshake preceded the PEER, so the row has not seen their window scale.
+TEST_P(Pcp, ExpectedFailureAConnectionThatAPeerRestoresHasTheSmallestWindow) {
+  const Endpoint external =
+      map_port({.inside = kSubscriberA, .protocol = packet::Protocol::kTcp, .remote = kServer});
+  const PacketSpec syn = make_request(packet::Protocol::kTcp, kSubscriberA, kServer);
+  const PacketSpec syn_ack = make_reply(syn.with(&PacketSpec::source, external));
+  const PacketSpec inbound = make_next_segment(syn_ack, packet::kTcpAck, syn);
+  for (int round = 0; round < 2; ++round) {
+    deliver(make_next_segment(syn, packet::kTcpAck, syn_ack));
+    deliver(inbound);
+  }
+  const std::string verdict = send(inbound.with(&PacketSpec::sequence, inbound.sequence + (8 << 20)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "pass"), "tcp_out_of_window");
 }
 
 TEST_P(Pcp, TheFirstPeerOfAnExistingConnectionSetsItsNonce) {

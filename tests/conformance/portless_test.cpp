@@ -194,6 +194,43 @@ TEST_P(Portless, AnExpiredConnectionDoesNotReopenOnARemovedAddress) {
   EXPECT_EQ(deliver(request).source.address, make_address("198.51.100.1"));
 }
 
+TEST_P(Portless, ExpectedFailureAtLevelZeroARecoveryLetsAnExpiredConnectionReopenOnARemovedAddress) {
+  layout.format_level = 0;
+  use_one_address();
+  const PacketSpec request = make_esp(kSubscriberA, kServer);
+  deliver(request);
+  pass_time(330);
+  get_nat().start_recovery_quarantine();
+  pass_time(11);
+  settings.external_prefixes = {make_prefix("198.51.100.1/32")};
+  reload_settings();
+  pass_time(2);
+  const Ipv4Address ike_address = deliver(make_udp(kSubscriberA, kServer)).source.address;
+  const Ipv4Address esp_address = deliver(request).source.address;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(esp_address, ike_address), "esp_address");
+}
+
+// RFC 6888 REQ-11.
+TEST_P(Portless, ExpectedFailureARemoteHostInUseCausesNoIcmpError) {
+  use_one_address();
+  deliver(make_esp(kSubscriberA, kServer));
+  const std::string verdict = send(make_esp(kSubscriberB, kServer));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, "remote_in_use+icmp"), "\"remote_in_use\"");
+}
+
+// RFC 5508 REQ-4. A GRE header has 4 bytes or more.
+TEST_P(Portless, ExpectedFailureAnIcmpErrorThatQuotesAWholeShortGrePacketIsDropped) {
+  const auto translate_error = [&](std::size_t payload_bytes) {
+    const PacketSpec request = make_request(packet::Protocol::kGre, kSubscriberA, kServer)
+                                   .with(&PacketSpec::payload, make_payload(payload_bytes));
+    send_frame(build_frame(make_icmp_error(kRouter, 3, 1, deliver(request))), Side::kOutside);
+    return result.frames.size();
+  };
+  EXPECT_EQ(translate_error(8), 1U);
+  const std::size_t emitted_count = translate_error(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(emitted_count, 1U), "emitted_count");
+}
+
 TEST_P(Portless, ARemoteHostRestsIfItsSubscriberMustLeaveTheAddress) {
   move_subscriber_to_other_pool();
   pass_time(110);

@@ -107,6 +107,19 @@ TEST_P(Reload, AReorderedFragmentFollowsAFormerlyExemptConnection) {
   EXPECT_EQ(result.frames.size(), 2U);
 }
 
+TEST_P(Reload, ExpectedFailureAReorderedFragmentIsDroppedIfItsRemoteAddressHasBecomeAnInsideOne) {
+  const PacketSpec request =
+      make_udp(kSubscriberA, {make_address("192.168.0.1"), 443}).with(&PacketSpec::payload, make_payload(64));
+  const PacketSpec reply = make_reply(deliver(request));
+  settings.inside_prefixes.push_back(make_prefix("192.168.0.0/24"));
+  reload_settings();
+  for (const auto& [spec, side] : {std::pair(request, Side::kInside), std::pair(reply, Side::kOutside)}) {
+    send_burst({{build_fragment_frame(spec, 40, SIZE_MAX), side}, {build_fragment_frame(spec, 0, 40), side}});
+    const std::size_t emitted_count = result.frames.size();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(emitted_count, 2U), "emitted_count");
+  }
+}
+
 // The reference model is `settings` alone: no earlier connection of the 5-tuple has any effect.
 TEST_P(Reload, EverySynIsJudgedByTheCurrentSettings) {
   std::minstd_rand random(1);

@@ -763,6 +763,28 @@ TEST_P(WorkerTest, ACaptureOfASubscriberHasItsLaterFragmentsOnBothSides) {
   EXPECT_EQ(counts, (std::array<std::size_t, 2>{4, 4}));
 }
 
+TEST_P(WorkerTest, ExpectedFailureACaptureOmitsAFragmentWhoseFirstOneIsAtAnotherNode) {
+  send_segments({packet::kTcpSyn});
+  const Endpoint external = test::read_translation({}, queue_.take_output().at(0).bytes).source;
+  const test::PacketSpec spec{
+      .source = {{0xC0000201}, 1000}, .destination = external, .payload = test::make_payload(24)};
+  const nat::SubscriberId subscriber = nat::SubscriberId::from_address(kSubscriber);
+  const auto capture =
+      node_.workers.get_diagnostics().start_capture({.subscribers = std::pair(subscriber, subscriber)});
+  std::size_t outside_count = 0;
+  const auto receive_fragment = [&](std::size_t begin_offset, std::size_t end_offset) {
+    queue_.add_input({test::build_fragment_frame(spec, begin_offset, end_offset), Side::kOutside});
+    send_segments({});
+    capture->take_packets([&](const CapturedPacket& packet, Bytes /*bytes*/) {
+      outside_count += packet.side == Side::kOutside ? 1 : 0;
+    });
+  };
+  receive_fragment(16, SIZE_MAX);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outside_count, 1U), "outside_count");
+  receive_fragment(0, 16);  // It appears only if this node gets the first fragment too.
+  EXPECT_EQ(outside_count, 2U);
+}
+
 TEST_P(WorkerTest, ACaptureOfASubscriberHasAFragmentThatPrecedesTheFirstOne) {
   send_segments({packet::kTcpSyn});
   const Endpoint external = test::read_translation({}, queue_.take_output().at(0).bytes).source;

@@ -1,4 +1,8 @@
 // What a recovery withholds from new mappings, and for how long.
+#include <gtest/gtest-spi.h>
+
+#include <array>
+
 #include "base/errors.h"
 #include "nat/policy/policy_change.h"
 #include "nat/policy/port_forwards.h"
@@ -50,6 +54,32 @@ class PortQuarantine : public PoolTest {
       }
     }
     start_recovery();
+  }
+  // 200 subscribers arrive at a table of 64. The first 56 are idle at a recovery. Each later one keeps its
+  // host for 32 arrivals, so the 8 slots that were free do not suffice.
+  std::size_t count_refused_ipv6_subscribers() {
+    const Ipv6Prefix prefix = parse_ipv6_prefix("2001:db8::/48").value();
+    settings_.nat64 = {.prefix = parse_ipv6_prefix("64:ff9b::/96").value(),
+                       .inside_prefixes = {prefix},
+                       .subscriber_prefix_length = 64,
+                       .max_subscribers = 64};
+    start_nat();
+    std::size_t refused_count = 0;
+    std::array<HostPin, 32> active_hosts;
+    for (std::uint64_t index = 0; index < 200; ++index) {
+      if (index == 56) start_recovery();
+      run_idle(index == 56 ? GroupTimeMs{2500} : GroupTimeMs{20});
+      HostPin pin;
+      const auto reason = bind_host(nat_->get_executor(), {prefix.address.high + index, 1}, now_, pin);
+      if (reason == packet::DropReason::kNone) {
+        nat_->get_executor().reserve_ports(nat_->get_state().find_subscriber(pin.get_id()).value(), now_);
+      } else {
+        EXPECT_EQ(reason, packet::DropReason::kNat64TableFull) << "subscriber " << index;
+        ++refused_count;
+      }
+      if (index >= 56) active_hosts[index % active_hosts.size()] = std::move(pin);
+    }
+    return refused_count;
   }
 
   std::set<Endpoint> tcp_endpoints_;  // Also the reserved ones.
@@ -218,21 +248,13 @@ TEST_F(PortQuarantine, TheReserverShrinksTheLargerSetsOfAnIdleSubscriber) {
 }
 
 TEST_F(PortQuarantine, IdleIpv6SubscribersGiveWayToNewOnes) {
-  const Ipv6Prefix prefix = parse_ipv6_prefix("2001:db8::/48").value();
-  settings_.nat64 = {.prefix = parse_ipv6_prefix("64:ff9b::/96").value(),
-                     .inside_prefixes = {prefix},
-                     .subscriber_prefix_length = 64,
-                     .max_subscribers = 64};
-  start_nat();
-  for (std::uint64_t index = 0; index < 200; ++index) {
-    if (index == 56) start_recovery();
-    run_idle(index == 56 ? GroupTimeMs{2500} : GroupTimeMs{20});
-    HostPin pin;
-    ASSERT_EQ(bind_host(nat_->get_executor(), {prefix.address.high + index, 1}, now_, pin),
-              packet::DropReason::kNone)
-        << "subscriber " << index;
-    nat_->get_executor().reserve_ports(nat_->get_state().find_subscriber(pin.get_id()).value(), now_);
-  }
+  EXPECT_EQ(count_refused_ipv6_subscribers(), 0);
+}
+
+TEST_F(PortQuarantine, ExpectedFailureAtLevelZeroIdleIpv6SubscribersKeepTheirSlots) {
+  layout_.format_level = 0;
+  const std::size_t refused_count = count_refused_ipv6_subscribers();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
 }
 
 TEST_F(PortQuarantine, AStaticMappingGetsNoQuarantinedPortOfAFreeBlock) {
