@@ -7,3 +7,4 @@
 - **Test.** `Portless.AnExpiredConnectionDoesNotReopenOnARemovedAddress`, which failed before the fix.
 - **Cost.** If the subscriber moves to another pool while the address stays in use, the remote host has no quarantine there, as in 0.5.0.
 - **What remains.** A recovery's quarantine still keeps an expired row, since the lost tail may have refreshed it. During that time it can open again on the old address.
+  `Portless.ExpectedFailureAtLevelZeroARecoveryLetsAnExpiredConnectionReopenOnARemovedAddress` shows that at level 0. At level 1 the same input got the new address.

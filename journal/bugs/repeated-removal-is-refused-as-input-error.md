@@ -6,4 +6,4 @@
 - **Fix.** The node that took the command, and the primary, remember up to 4,096 removals that failed. The next removal of that port succeeds, and says that no forward has it.
 - **Rejected.** Exit code 0 for every missing forward: a mistyped port would pass for a closed one.
 - **Test.** `OperationsMappings.TheRepetitionOfAFailedRemovalSucceedsOnce`, and the script.
-- **Remains.** A repetition on another node after an election, or after both have restarted, still exits with 2. The removal is durable then too.
+- **Remains.** A repetition on another node after an election, or after both have restarted, still exits with 2. The removal is durable then too. `tests/known_bugs/repeated_removal_fails_after_switchover` shows that (one run; its control passed).

@@ -396,7 +396,7 @@ TEST_P(Pcp, ExpectedFailureAtLevelZeroAPeerWithAnotherNonceSucceeds) {
 }
 
 // The endpoints' handshake preceded the PEER, so the row has not seen their window scale.
-TEST_P(Pcp, ExpectedFailureAConnectionThatAPeerRestoresHasTheSmallestWindow) {
+TEST_P(Pcp, ExpectedFailureAConnectionThatAPeerOpensInMidStreamHasTheSmallestWindow) {
   const Endpoint external =
       map_port({.inside = kSubscriberA, .protocol = packet::Protocol::kTcp, .remote = kServer});
   const PacketSpec syn = make_request(packet::Protocol::kTcp, kSubscriberA, kServer);

@@ -1,4 +1,6 @@
 // The passes over all subscribers and hosts end in a time that neither reloads nor free slots prolong.
+#include <gtest/gtest-spi.h>
+
 #include "nat/translate/host_binder.h"
 #include "tests/nat/pool_fixture.h"
 
@@ -66,6 +68,39 @@ TEST_F(BackgroundPass, FreesAHostOfALargeTableWithinTwoSeconds) {
     for (int step = 0; step < 1001; ++step) sweeper.sweep_step(2, now_ += 2);
     EXPECT_EQ(nat_->get_state().bindings.get_used_hosts().get_count(), 0) << "host " << host;
   }
+}
+
+// A step has a fixed number of visits. So 20,000 used slots with steps of 500 ms model 5M with steps of 2 ms.
+TEST_F(BackgroundPass, ExpectedFailureManyUsedSlotsDelayTheReleaseOfAHost) {
+  const Ipv6Prefix inside_prefix = parse_ipv6_prefix("2001:db8::/32").value();
+  settings_.nat64 = {.prefix = parse_ipv6_prefix("64:ff9b::/96").value(),
+                     .inside_prefixes = {inside_prefix},
+                     .subscriber_prefix_length = 64,
+                     .max_subscribers = 16'000};
+  const auto measure_longest_release_ms = [&](std::size_t host_count) {
+    start_nat();
+    BindingSweeper sweeper(nat_->get_executor());
+    std::vector<HostPin> pins(host_count);  // Each host has its own subscriber, and so uses two slots.
+    for (std::uint64_t index = 0; index < host_count; ++index) {
+      if (index % 64 == 0) nat_->seal_batch();
+      EXPECT_EQ(bind_host(nat_->get_executor(), {inside_prefix.address.high + index, 1}, now_, pins[index]),
+                packet::DropReason::kNone);
+    }
+    int longest_ms = 0;
+    for (int round = 0; round < 3; ++round) {
+      pins.pop_back();
+      int elapsed_ms = 0;
+      for (; elapsed_ms < 10'000 && nat_->get_state().bindings.get_used_hosts().get_count() > pins.size();
+           elapsed_ms += 500)
+        sweeper.sweep_step(500, now_ += 500);
+      EXPECT_LT(elapsed_ms, 10'000);
+      longest_ms = std::max(longest_ms, elapsed_ms);
+    }
+    return longest_ms;
+  };
+  EXPECT_LE(measure_longest_release_ms(1000), 2000);
+  const int release_ms = measure_longest_release_ms(10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(release_ms, 2000), "release_ms");
 }
 
 class OutdatedPrefixes : public PoolTest {
