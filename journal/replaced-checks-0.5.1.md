@@ -176,3 +176,21 @@ Model-judged, by reading the removed and changed lines. Signature changes, added
 | `known_bugs/cold_takeover_with_large_pool_is_slow` | It waits for three seconds without a loss before the crash | Equal | Only the setup of an expected failure |
 | `known_bugs/hairpin_between_vlans_is_lost`, `simulation/index_check_test`, `CrashLoopTest`, `attach/zebra_guard_test`, `fleet/group_model` | Moved code and new parameters | Equal | The old cases keep their input and assertions |
 | `CrashLoopTest.ThePinsOfAFaultStayInAFullQuota...`, which no release had | It became `LongFaultTest.ExpectedFailureACrashEndsThePinsOfStalledThreads`. A passing case has stalled streams instead | **Reclassified, not fixed** | That part of [its fix](bugs/long-fault-and-one-crash-end-pins.md) caused another bug and was undone. The README's known issues name the test |
+
+## A second reading of those changes, and from f09eeda8 on
+
+Model-judged, by a model that wrote none of the changes but the last row's. It read the diffs, and ran only what a row says.
+
+| Commit | Check | Verdict | Reason |
+| --- | --- | --- | --- |
+| 4b0119da | `recovery_quarantine` | Stricter | At level 1 and a quarantine of 0.7 s, each old end stays: 2.25 s, 2.8125 s between TCP mappings, and 1.75 s for a block. Its key no longer has the protocol, which hides no holder, since a port serves one protocol at a time. The doctored records have fixed times since 0933644b |
+| 4b0119da | `unsolicited`, after a link's fault | Stricter | Each new end of a delivery is at most the fault's end, which was the old one. It takes a request to be dated when its packet was sent or emitted, as the check already does outside faults. So a long stall of the host during a cut has less slack than before; the first thing to examine if this check fails on a starved host |
+| 4b0119da | `--format-level` for every first start | Equal | 0.5.0 has that option too, hidden. `--upgrade-from` now needs `--format-level 0`, as its page says, and no script uses it |
+| c78f31d6 | `PacketChecker`, `PcpClient`, `CopiedRowTest` | Stricter | They only add conditions, in simulated time. The pool's rule is suspended before each change, and starts only with a confirmed addition |
+| c78f31d6 | `MappingProperty` | Stricter, and more than it meant | Clang 14 defines neither `__SANITIZE_ADDRESS__` nor `__SANITIZE_THREAD__`, so the sanitizers' builds run 20 seeds too, not 6. That costs only time: a case takes under 1 s in the release build, and its timeout is 900 s |
+| 0aeb6e51 | The tentative IPv6 address | Stricter | The old case stays beside the new one. The address is tentative for 255 s, of which the assertion needs the node's start and 3 s |
+| 8a8bb7e2, f09eeda8 | `CrashLoopTest`, `WorldSettings` | Equal | The new parameters default to the old values |
+| f09eeda8 | `LongFaultTest` | **Reclassified, not fixed,** as the section above says | The expected failure has the old input, and its setup still asserts the pin |
+| 2def7d66, 87bf2d22, 849740ad, and the others from d2acef55 to d99f2e92 | Instruction counts, scripts and models | Equal or stricter | Added cases, moved code and setup. The openings are counted after the old figures of their load |
+| 9fb48247 to cd6c9038 | `test_vhost_user.py`, `new_zebra_unblocks_orphaned_bgpd` | Equal | One more parameter, and a shared function. The rest are added cases |
+| fae2a5d9 | `PortQuarantine.IdleIpv6SubscribersGiveWayToNewOnes` | Stricter; it has had no second reader | When run at level 0, which has the bug, the old test passed, so it did not show its fix. The new subscribers now stay active: none is refused at level 1, and some are at level 0 |
