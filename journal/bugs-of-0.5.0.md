@@ -29,10 +29,10 @@ The listed bugs:
 | Rank | Fixed | Partly fixed | Open, not attempted | All |
 | --- | --- | --- | --- | --- |
 | 1 | 23 | 4 | 3 | 30 |
-| 2 | 36 | 2 | 7 | 45 |
-| 3 | 19 | 3 | 5 | 27 |
+| 2 | 37 | 3 | 8 | 48 |
+| 3 | 20 | 3 | 4 | 27 |
 | None | 0 | 0 | 1 | 1 |
-| All | 78 | 9 | 16 | 103 |
+| All | 80 | 10 | 16 | 106 |
 
 No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were. The list itself excluded K7 and K13 as limits, K6 and K38 as speed ([the figures](figures-0.5.1.md)), and the rest of K46 as features.
 
@@ -47,7 +47,7 @@ No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were.
 | [`recovery/deterministic_pool_binds_port_twice`](bugs/deterministic-pool-binds-port-twice.md) | 1 | Fixed | `UnknownPorts.AnAssignedBlockUnderTwoFifthsFullBindsNoneOfThemAgain` | Up to a fill of 40%; beyond that it is K4 |
 | [`record/power_loss_gives_live_gre_host_to_another_subscriber`](bugs/power-loss-gives-live-gre-host-to-another-subscriber.md) | 1 | Fixed | `Portless.ARecoveryKeepsTheRemoteHostOfAnEndedConnectionToo` | |
 | [K4](bugs/k08-lone-survivor-binds-twice.md) | 1 | Partly fixed | `UnknownPorts.ExpectedFailure*` | The status reports it, and deterministic pools and forwards avoid the likely ports. Ports are still bound twice from a fill of 30%. The failed prototype predates 0.5.0 |
-| [`recovery/recovery_fills_nat64_table`](bugs/recovery-fills-nat64-table.md) | 2 | Fixed from level 1 | `PortQuarantine.IdleIpv6SubscribersGiveWayToNewOnes` | No test shows it at level 0 |
+| [`recovery/recovery_fills_nat64_table`](bugs/recovery-fills-nat64-table.md) | 2 | Fixed from level 1 | `PortQuarantine.IdleIpv6SubscribersGiveWayToNewOnes`, `PortQuarantine.ExpectedFailureAtLevelZeroIdle*` | |
 | [D2's refusals after a power loss](bugs/sizing-page-is-too-small.md) | 2 | Unknown | None | The quarantine changed and the manual's pool grew, but that run was not repeated |
 | ["Quarantines add up"](bugs/small-blocks-refuse-tcp-after-a-recovery.md) | 3 | Partly fixed | `QuarantineAtLevel.RepeatedRecoveriesLeaveMostPortsOfAnIdleBlock` | Reserved sets shrink. The rest is a limit |
 | [`recovery/k5_power_loss_after_election_needs_operator`, K5](bugs/power-loss-after-election-needs-operator.md) | 2 | Fixed | `RecoveryRuleTest.AnEpochThatNoDiskHasSyncedNeedsNoOperator` | |
@@ -83,15 +83,15 @@ No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were.
 | [`specs/esp_connection_loses_address_pairing`](bugs/esp-connection-loses-address-pairing.md) | 2 | Fixed | `Portless.ALiveConnectionKeepsItsSubscriberPaired` | |
 | [`features/esp_leaves_from_other_address_than_ike`](bugs/esp-leaves-from-other-address-than-ike.md) | 3 | Fixed | `Portless.TheyFollowAStaticMappingRatherThanAnUnusedBlock` | |
 | [`upgrade/empty_nat64_prefixes_break_connections`](bugs/empty-nat64-prefixes-break-connections.md) | 2 | Fixed | `OperationsReloadCheck.ReloadRefusesToEmptyTheNat64PrefixesButRemovesTheTable` | That reload is refused |
-| [`upgrade/reload_drops_later_fragments`](bugs/reload-drops-later-fragments.md) | 3 | Partly fixed | `Reload.FragmentsFollowAConnectionWhoseAddressesAreNoLongerAdmitted` | A reordered fragment of a translated connection whose remote address has become an inside one. No test shows that |
+| [`upgrade/reload_drops_later_fragments`](bugs/reload-drops-later-fragments.md) | 3 | Partly fixed | `Reload.FragmentsFollowAConnectionWhoseAddressesAreNoLongerAdmitted`, `Reload.ExpectedFailureAReorderedFragmentIsDropped*` | A reordered fragment of a translated connection whose remote address has become an inside one |
 | [`specs/nat64_accepts_wrong_ip_checksum`](bugs/nat64-accepts-wrong-ip-checksum.md) | 3 | Fixed | `Nat64.AWrongIpv4HeaderChecksumIsNotRepairedByTheTranslation` | |
 | [`specs/hairpin_to_ipv6_repeats_identification`](bugs/hairpin-to-ipv6-repeats-identification.md) | 3 | Fixed | `Nat64.HairpinsThatAreFragmentedTowardAHostGetDifferentIdentifications` | |
 | [`specs/nat64_has_unlisted_deviations`](bugs/nat64-has-unlisted-deviations.md) | 3 | Fixed | `Nat64.AnErrorHasNoPrivateSourceUnderTheWellKnownPrefix` | |
 | [`specs/pcp_port_resets_reused_tuple`](bugs/pcp-port-resets-reused-tuple.md) | 3 | Fixed | `Pcp.ASynToAMappedPortProlongsAClosedConnectionForItsAnswer` | |
 | [`specs/pcp_peer_renewal_does_not_refresh`](bugs/pcp-peer-renewal-does-not-refresh.md) | 3 | Fixed | `Pcp.PeerRefreshesATcpConnectionBeforeItsHandshake` | |
-| [K46, PEER's nonce](bugs/pcp-peer-ignores-its-nonce.md) | 3 | Fixed from level 1 | `Pcp.APeerWithAnotherNonceIsNotAuthorizedUntilTheConnectionEnds` | 16 bits of it. No test shows it at level 0 |
+| [K46, PEER's nonce](bugs/pcp-peer-ignores-its-nonce.md) | 3 | Fixed from level 1 | `Pcp.APeerWithAnotherNonceIsNotAuthorizedUntilTheConnectionEnds`, `Pcp.ExpectedFailureAtLevelZeroAPeer*` | 16 bits of it |
 | [A GRE or ESP remote host has no quarantine](bugs/remote-host-passes-without-a-quarantine.md) | 3 | Fixed from level 1 | `Portless.OneSubscriberOfAnAddressHasARemoteHostAtATime`, `Portless.ExpectedFailureAtLevelZero*` | At level 0 it remains only if the subscriber moves |
-| [The seven other "perhaps intended"](bugs/perhaps-intended-deviations.md) | 3 | Open, not attempted | None | Two are now listed as deviations. Five have no verdict |
+| [The seven other "perhaps intended"](bugs/perhaps-intended-deviations.md) | 3 | Open, not attempted | `Pcp.ExpectedFailureAConnectionThatAPeerOpens*`, `Portless.ExpectedFailureARemoteHostInUse*`, `Portless.ExpectedFailureAnIcmpErrorThatQuotes*` | Three are known issues. The page has the other four |
 
 ## 3. At the limits
 
@@ -108,7 +108,7 @@ No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were.
 | [K37](bugs/new-ipv6-subscriber-waits-for-disks.md) | 3 | Open, not attempted | `SpareBlocks.ExpectedFailureANewIpv6SubscriberWaitsForTheDisks` | |
 | [`record/many_mappings_make_changes_depose_primary`](bugs/many-mappings-make-changes-depose-primary.md) | 2 | Fixed | `OperatorTaskTest.TheLinkTaskLeavesTheInstallationOfAPolicyToTheOperatorTask` | |
 | [`limits/raising_nat64_limit_pauses_all_nodes`](bugs/raising-nat64-limit-pauses-all-nodes.md) | 3 | Partly fixed | `OperatorTaskTest.LargerHostIndexesAreCompleteBeforeTheWorkersPause`, `OperatorTaskTest.ExpectedFailureAReplicaBuildsALargerHostIndexInOneReplayStep` | A replica's replay is delayed |
-| [`limits/large_nat64_table_frees_hosts_late`](bugs/large-nat64-table-frees-hosts-late.md) | 3 | Partly fixed | `BackgroundPass.FreesAHostOfALargeTableWithinTwoSeconds` | Over 4M used slots still take longer than 2 s. No test shows that |
+| [`limits/large_nat64_table_frees_hosts_late`](bugs/large-nat64-table-frees-hosts-late.md) | 3 | Partly fixed | `BackgroundPass.FreesAHostOfALargeTableWithinTwoSeconds`, `BackgroundPass.ExpectedFailureManyUsedSlots*` | Over 4M used slots still take longer than 2 s |
 | [`upgrade/forward_changes_stall_draining`](bugs/forward-changes-stall-draining.md) | 3 | Fixed | `BackgroundPass.ReachesTheLastSubscriberWhileEveryMillisecondHasAReload` | |
 | [K22](bugs/removal-delays-later-commands.md) | 3 | Partly fixed | `OperatorTaskTest.ConsecutiveRemovalsShareOneWaitForTheirRows`, `OperatorTaskTest.ExpectedFailureAnAddedForward*` | An addition or a reload still waits |
 | [K23](bugs/removed-subscribers-are-never-freed.md) | 3 | Open, not attempted | `RetiredSubscribers.ExpectedFailure*` | |
@@ -164,7 +164,7 @@ No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were.
 | [`record/reload_reports_no_change_for_pcp`](bugs/reload-reports-no-change-for-pcp.md) | 1 | Fixed | `SettingChanges.NameAChangeOfEveryKey` | |
 | [`audit/explain_is_wrong_for_new_ipv6_subscriber`](bugs/explain-is-wrong-for-new-ipv6-subscriber.md) | 1 | Fixed | `Nat64.ExplainsTheHairpinAndThePortOfANewSubscriber` | |
 | [`operator/subscriber_omits_static_address`](bugs/subscriber-omits-static-address.md) | 1 | Fixed | `OperationsMappings.AForwardIsAddedListedKeptAndRemoved` | |
-| [`audit/capture_omits_later_fragments`](bugs/capture-omits-later-fragments.md) | 3 | Partly fixed | `WorkerTest.ACaptureOfASubscriberHasItsLaterFragmentsOnBothSides` | A fragment that reaches another node than its first one. No test shows that |
+| [`audit/capture_omits_later_fragments`](bugs/capture-omits-later-fragments.md) | 3 | Partly fixed | `WorkerTest.ACaptureOfASubscriberHasItsLaterFragmentsOnBothSides`, `WorkerTest.ExpectedFailureACaptureOmits*` | A fragment that reaches another node than its first one |
 | [`operator/full_nat64_table_raises_no_alert`](bugs/pool-and-nat64-alerts.md) | 3 | Fixed | `AlertRules.EachNat64TableFiresBeforeAndWhileItRefuses` | |
 | [`operator/deterministic_pool_raises_false_alert`](bugs/pool-and-nat64-alerts.md) | 3 | Fixed | `OperationsReports.TheMetricsOfADeterministicPoolCountOnlyItsOverflow` | |
 | [The six messages](bugs/messages-hide-their-cause.md) | 3 | Fixed | `LookupCommand.AnErrorShowsInvisibleBytesAndAMistakenDirectory` | One has no test |
@@ -266,7 +266,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`large_pool_return_loses_packets`†](bugs/large-pool-return-loses-packets.md) | 2 | Fixed | `MetricPolicyTest.WithALargePoolTheSurvivorsKeepTheirMetricWhileAReturnedNodeStarts` | |
 | [`redirect_drops_large_packets_at_clean_stop`†](bugs/redirect-drops-large-packets-at-clean-stop.md) | 3 | Partly fixed | `test_a_running_node_keeps_the_packets_that_a_redirect_would_make_unfragmentable`, `redirect_drops_large_packets_at_clean_stop` (not in CI) | Routers that outlast the drain. One attempt failed |
 | [`stop_after_zebra_failure_black_holes_flows`](bugs/stop-after-zebra-failure-black-holes-flows.md) | 2 | Fixed | `ZebraGuardTest.ANewProcessBlocksABgpdWhoseZebraHasEndedBeforeIt` | |
-| [`limited_probes_redirect_healthy_nodes`†](bugs/limited-probes-redirect-healthy-nodes.md) | 2 | Fixed | `RoutedLinks.ALargePoolsTagStaysCurrentAtARouterThatLimitsForwardedProbes` | Not behind a policer ahead of nftables |
+| [`limited_probes_redirect_healthy_nodes`†](bugs/limited-probes-redirect-healthy-nodes.md) | 2 | Partly fixed | `RoutedLinks.ALargePoolsTagStaysCurrentAtARouterThatLimitsForwardedProbes` | Behind a policer ahead of nftables, or after a reported loss. No test shows that |
 | [`large_pool_router_return_loses_packets`](bugs/large-pool-router-return-loses-packets.md) | 3 | Fixed | `KernelRoutesTest.ANewRouterGetsTimeToLearnALargePool` | By a longer timer |
 | [`virtio_server_node_never_restarts`](bugs/virtio-server-node-never-restarts.md) | 2 | Fixed | `test_a_server_starts_again_after_a_crash` | |
 | [`virtio_client_never_reconnects`](bugs/virtio-client-never-reconnects.md) | 2 | Fixed | `test_a_client_ends_with_its_switch_so_that_a_restart_connects_again` | |
@@ -282,7 +282,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`pcp_deletion_is_confirmed_before_it_is_durable`](bugs/pcp-deletion-is-confirmed-before-it-is-durable.md) | 1 | Fixed | `Pcp.ARepeatedDeletionWaitsForTheDisksAlsoAfterItsRowIsRemoved` | |
 | [`lone_survivor_gives_live_forward_to_another_subscriber`](bugs/lone-survivor-gives-live-forward-to-another-subscriber.md) | 1 | Fixed | `UnknownPorts.AForwardAvoidsThePortsOfLostForwardsAndTheLowerHalf` | For a port that ftnat chose; the rest is K4 |
 | [`recovery_hides_later_ipv6_traffic`, `recovery_hides_ipv6_traffic`](bugs/recovery-hides-later-ipv6-traffic.md) | 2 | Fixed | `BindingsTest.ALogWithoutCountsHidesNoLaterTrafficOfAReusedSlot` | |
-| [`repeated_removal_is_refused_as_input_error`](bugs/repeated-removal-is-refused-as-input-error.md) | 3 | Partly fixed | `OperationsMappings.TheRepetitionOfAFailedRemovalSucceedsOnce` | A repetition on another node after an election. No test shows that |
+| [`repeated_removal_is_refused_as_input_error`](bugs/repeated-removal-is-refused-as-input-error.md) | 3 | Partly fixed | `OperationsMappings.TheRepetitionOfAFailedRemovalSucceedsOnce`, `repeated_removal_fails_after_switchover` (not in CI) | A repetition on another node after an election |
 | [`reload_during_reset_scan_diverges_replica`†](bugs/reload-during-reset-scan-diverges-replica.md) | 2 | Fixed | `OperatorTaskTest.NoOtherTaskLogsInputsUntilAPolicyIsInstalled` | |
 | [`quarantine_refuses_tcp_while_pool_shows_free`†](bugs/small-blocks-refuse-tcp-after-a-recovery.md) | 3 | Fixed | `PortQuarantine.SmallSpareBlocksKeepMostPortsForTcp` | Blocks of 1 or 2 ports are still withheld whole |
 | [`margin_exhausts_pool`†](bugs/margin-exhausts-pool.md) | 2 | Fixed | `DiskWaits.MappingsWithinOneSyncCauseNoLaterRefusal` | The change was undone |
@@ -359,16 +359,19 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`recovery_skips_reset_scan`](bugs/recovery-skips-reset-scan.md) | 1 | Open, not attempted | `StaleRowTest.ExpectedFailureARecoveryDemotesNoReset` | With `wait_for_disk` |
 | [`withdrawn_nodes_crash_pins_nothing`†](bugs/withdrawn-nodes-crash-pins-nothing.md) | 1 | Fixed | `StaleRowTest.ACrashOfANodeWithOneStalledWorkerPinsItsLastResets` | |
 | [`short_stall_timeout_loses_challenge_acks`](bugs/short-stall-timeout-loses-challenge-acks.md) | 1 | Fixed | `LongElectionTimeoutTest.AConnectionSurvivesAStallOfTheStaleNodesWorkers` | |
-| [`unused_ipv6_address_expiry_stops_all_traffic`†](bugs/unused-ipv6-address-expiry-stops-all-traffic.md) | 2 | Open, not attempted | None | |
-| [`renumbering_a_stopped_node_black_holes_flows`](bugs/renumbering-a-stopped-node-black-holes-flows.md) | 2 | Open, not attempted | None | |
-| [`new_zebra_unblocks_orphaned_bgpd`](bugs/new-zebra-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | None | |
+| [`unused_ipv6_address_expiry_stops_all_traffic`†](bugs/unused-ipv6-address-expiry-stops-all-traffic.md) | 2 | Fixed | `test_the_removal_of_an_unused_ipv6_address_restarts_no_session` | The removal of a next hop that was one of several addresses is in the next row |
+| [`renumbering_a_stopped_node_black_holes_flows`](bugs/renumbering-a-stopped-node-black-holes-flows.md) | 2 | Open, not attempted | `renumbering_a_stopped_node_black_holes_flows` (not in CI) | |
+| [`new_zebra_unblocks_orphaned_bgpd`](bugs/new-zebra-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | `new_zebra_unblocks_orphaned_bgpd` (not in CI) | |
 | [`apply_ignores_memory_of_stopped_machine`](bugs/apply-ignores-memory-of-stopped-machine.md) | 2 | Open, not attempted | None | |
-| [`protected_behind_closed_ipv4_fence`](bugs/protected-behind-closed-ipv4-fence.md) | 3 | Open, not attempted | None | It takes a wrong filter |
+| [`protected_behind_closed_ipv4_fence`](bugs/protected-behind-closed-ipv4-fence.md) | 3 | Open, not attempted | `protected_behind_closed_ipv4_fence` (not in CI) | |
 | [`recovery_ends_previous_groups_quarantine`](bugs/recovery-ends-previous-groups-quarantine.md) | 3 | Open, not attempted | None | |
 | [`interrupted_removal_fails_with_mixed_releases`†](bugs/interrupted-removal-fails-with-mixed-releases.md) | 3 | Open, not attempted | None | It fails safely |
 | [`stale_reset_time_expires_connection`†](bugs/stale-reset-time-expires-connection.md) | 1 | Fixed | `StaleRowTest.TheStoredTimeOfAnEarlierResetDoesNotDateADemotion` | |
 | [`reverted_awaited_mapping_blocks_shard`](bugs/reverted-awaited-mapping-blocks-shard.md) | 2 | Open, not attempted | None | |
 | [`crash_after_adoption_strands_records`](bugs/crash-after-adoption-strands-records.md) | 2 | Open, not attempted | None | |
-| [`tag_probes_exhaust_router_policer`†](bugs/tag-probes-exhaust-router-policer.md) | 2 | Open, not attempted | None | |
+| [`tag_probes_exhaust_router_policer`†](bugs/tag-probes-exhaust-router-policer.md) | 2 | Fixed | `RoutedLinks.ALargePoolsTagsYieldToAPolicerThatCountsThem` | |
 | [`stale_reset_mark_shortens_timeout`†](bugs/stale-reset-mark-shortens-timeout.md) | 3 | Open, not attempted | None | Only beside 0.5.0 |
-| [`memif_server_node_never_restarts`](bugs/memif-server-node-never-restarts.md) | 3 | Open, not attempted | None | |
+| [`memif_server_node_never_restarts`](bugs/memif-server-node-never-restarts.md) | 3 | Fixed | `test_a_server_starts_again_after_a_crash` | |
+| [`node_restart_unblocks_orphaned_bgpd`](bugs/node-restart-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | `node_restart_unblocks_orphaned_bgpd` (not in CI) | |
+| [`adopted_records_block_newer_copy`](bugs/adopted-records-block-newer-copy.md) | 2 | Open, not attempted | None | |
+| [`restart_hides_large_table`](bugs/restart-hides-large-table.md) | 2 | Open, not attempted | None | |
