@@ -8,3 +8,4 @@
 - **Test.** `test_a_node_that_does_not_announce_the_nat64_prefix_is_not_protected`, `test_a_router_that_forwards_no_probe_impairs_no_nat64_node`, `KernelRoutesTest.AnIpv6AddressIsPendingWhileEachGlobalOneIsTentative`, `test_a_node_delays_its_sessions_while_its_ipv6_address_is_tentative`.
 - **Cost.** Such a node starts to forward up to 2 s later. Each inside router forwards 50 small probes a second for each node.
 - **Not covered.** A router that forwards no IPv4 probe, and a cold standby until it takes over. The node does not restart the session itself, since a router's filter would make it do so without end.
+  `tests/known_bugs/unprobed_nat64_node_is_protected` shows the first (one run; its control passed).

@@ -1,6 +1,7 @@
 // Three policies, with the heartbeats between them, in steps of 1 ms.
 #include "attach/routed/metric_policy.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -95,6 +96,14 @@ TEST_F(MetricPolicyTest, TheSurvivorsOutrankACrashedNodeUntilItReturns) {
   run_group(10);
   for (int step = 0; step < 2000; ++step) ASSERT_EQ(run_group(1), (Metrics{10, 10, 0})) << step;
   EXPECT_EQ(max_lone_survivor_ms_, 0);
+}
+
+// With a failed zebra, the routers keep the crashed node's last metric.
+TEST_F(MetricPolicyTest, ExpectedFailureImpairedSurvivorsDoNotOutrankACrashedNode) {
+  nodes_[0].is_impaired = nodes_[1].is_impaired = true;
+  nodes_[2].is_running = false;
+  const Metrics metrics = run_group(2000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::min(metrics[0], metrics[1]), metrics[2]), "metrics");
 }
 
 TEST_F(MetricPolicyTest, TheSurvivorsWriteTheirPrefixesInOppositeOrders) {
