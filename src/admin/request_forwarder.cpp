@@ -49,8 +49,14 @@ void check_client() {
 
 void check_repetition(const nlohmann::json& request, const nat::Policy& policy) {
   const auto batch = policy.get_batch().get_value();
-  if (request.value("first_policy_batch", batch) != batch)
-    throw InputError("another change has come between the two attempts; nothing was applied");
+  const auto first_batch = request.value("first_policy_batch", batch);
+  if (first_batch == batch) return;
+  if (first_batch == 0) {
+    throw InputError(
+        "the policy before the first attempt is unknown, as with a primary of release 0.5.0, so check the "
+        "result and run the command again; nothing was applied");
+  }
+  throw InputError("another change has come between the two attempts; nothing was applied");
 }
 
 std::string describe_failed_repetition(std::string_view error_message) {

@@ -1,6 +1,6 @@
 #include "admin/request_forwarder.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/errors.h"
 #include "tests/base/manual_clock.h"
@@ -161,6 +161,20 @@ TEST(RequestForwarder, ReportsAnAttemptThatAnElectionInterrupted) {
         .run_request({{"command", "reload_settings"}}, /*is_read_only=*/false, {}, check_client, &history);
     EXPECT_EQ(history.was_interrupted, has_election);
   }
+}
+
+// The greeting of release 0.5.0 has no policy batch.
+TEST(RequestForwarder, ARepetitionAfterAnUnknownPolicyBatchFailsWithoutClaimingAnotherChange) {
+  nat::Policy policy({.max_connections = 1000}, {});
+  policy.set_batch(BatchIndex{7});
+  const auto check_after_batch = [&](int batch) {
+    check_repetition({{"first_policy_batch", batch}}, policy);
+  };
+  EXPECT_NO_THROW(check_after_batch(7));
+  EXPECT_THAT([&] { check_after_batch(6); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("another change has come")));
+  EXPECT_THAT([&] { check_after_batch(0); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("run the command again")));
 }
 
 TEST(RequestForwarder, AFailedRepetitionDoesNotDenyTheFirstAttemptsEffect) {
