@@ -30,13 +30,24 @@ std::size_t estimate_excess_table_bytes(const config::Config& config, const Memb
 
 std::map<std::string, std::uint64_t> get_usable_memory_bytes(const Fleet& fleet, const FleetState& state) {
   std::map<std::string, std::uint64_t> memory_bytes = state.memory_bytes;
-  for (const auto& [machine, members] : state.reports) {
-    const auto memory = memory_bytes.find(machine);
-    for (const auto& [name, report] : members) {
-      const auto shard = fleet.shards.find(name);
-      if (memory != memory_bytes.end() && shard != fleet.shards.end())
-        memory->second -=
-            std::min(memory->second, estimate_excess_table_bytes(shard->second.config, &report));
+  for (const auto& [name, placement] : state.placement.shards) {
+    const auto shard = fleet.shards.find(name);
+    if (shard == fleet.shards.end()) continue;
+    const std::vector<MemberPlacement> members = placement.list_slot_owners();
+    std::size_t max_excess_bytes = 0;
+    for (const MemberPlacement& member : members) {
+      max_excess_bytes =
+          std::max(max_excess_bytes,
+                   estimate_excess_table_bytes(shard->second.config, find_report(state, name, member)));
+    }
+    for (const MemberPlacement& member : members) {
+      const auto memory = memory_bytes.find(member.machine);
+      if (memory == memory_bytes.end()) continue;
+      const MemberReport* report = find_report(state, name, member);
+      const bool is_voter = report && (report->role == "primary" || report->role == "replica");
+      memory->second -=
+          std::min(memory->second,
+                   is_voter ? estimate_excess_table_bytes(shard->second.config, report) : max_excess_bytes);
     }
   }
   return memory_bytes;

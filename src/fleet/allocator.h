@@ -21,7 +21,8 @@ inline bool is_less_loaded(std::size_t count, const Machine& machine, std::size_
 // How much more memory than `config` needs a member has, since its table does not shrink with
 // nat.max_connections. `report` may be null.
 std::size_t estimate_excess_table_bytes(const config::Config& config, const MemberReport* report);
-// state.memory_bytes, less that excess of each machine's members.
+// state.memory_bytes, less that excess of each machine's members. Only a voter's capacity is known, so any
+// other member counts with the largest table of its shard.
 std::map<std::string, std::uint64_t> get_usable_memory_bytes(const Fleet& fleet, const FleetState& state);
 
 class SlotAllocator {

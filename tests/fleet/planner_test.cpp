@@ -388,6 +388,21 @@ TEST(FleetPlanner, CountsATableThatIsLargerThanItsShardsLoweredLimit) {
   EXPECT_FALSE(plan_placement(model.fleet, model.state, {}).shards.contains("s1"));
 }
 
+TEST(FleetPlanner, CountsAStartingMemberWithItsPeersTable) {
+  FleetModel model = start_fleet(make_fleet(3, 3, 2, 1));
+  const config::Config& config = model.fleet.shards["s1"].config;
+  for (const auto& [name, machine] : model.fleet.machines)
+    model.state.reports.at(name).at("s0").table_capacity = 2 * config.layout.max_connections;
+  model.state.memory_bytes["m0001"] = 2 * config::estimate_memory_bytes(config) + config::kLoadBufferBytes;
+  MemberReport& report = model.state.reports.at("m0001").at("s0");
+  report.table_capacity = config.layout.max_connections;
+  EXPECT_TRUE(plan_placement(model.fleet, model.state, {}).shards.contains("s1"));
+  report.role = "joining";
+  EXPECT_FALSE(plan_placement(model.fleet, model.state, {}).shards.contains("s1"));
+  model.state.reports.at("m0001").clear();
+  EXPECT_FALSE(plan_placement(model.fleet, model.state, {}).shards.contains("s1"));
+}
+
 // The machines of a new shard's members after machine_timeout_s, if the links between these pairs are cut.
 std::string place_with_cut_links(const std::vector<std::pair<NodeIndex, NodeIndex>>& links,
                                  const std::map<std::string, Drain>& drains = {}) {
