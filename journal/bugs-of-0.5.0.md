@@ -29,10 +29,10 @@ The listed bugs:
 | Rank | Fixed | Partly fixed | Open, not attempted | All |
 | --- | --- | --- | --- | --- |
 | 1 | 23 | 4 | 3 | 30 |
-| 2 | 37 | 3 | 8 | 48 |
-| 3 | 20 | 3 | 4 | 27 |
+| 2 | 37 | 4 | 7 | 48 |
+| 3 | 20 | 4 | 3 | 27 |
 | None | 0 | 0 | 1 | 1 |
-| All | 80 | 10 | 16 | 106 |
+| All | 80 | 12 | 14 | 106 |
 
 No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were. The list itself excluded K7 and K13 as limits, K6 and K38 as speed ([the figures](figures-0.5.1.md)), and the rest of K46 as features.
 
@@ -342,8 +342,8 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`lower_limit_blocks_recovery`, `lower_limit_blocks_group_recovery`](bugs/lower-limit-blocks-recovery.md) | 2 | Fixed | `OperationsTableSize.TwoCrashedReplicasKeepStatesThatExceedALoweredLimit` | |
 | [`copy_spreads_damaged_records`†](bugs/copy-of-connection-records-loses-some.md) | 1 | Fixed | `ConnectionRecordCopy.ABlockWithADamagedRecordIsTakenFromTheOtherPeer` | |
 | [`full_budget_loses_newest_records`†](bugs/copy-of-connection-records-loses-some.md) | 1 | Fixed | `ConnectionRecordCopy.AtAFullBudgetNewerRecordsDisplaceOlderOnes` | |
-| [`reassigned_static_port_blocks_shard`](bugs/reassigned-static-port-blocks-shard.md) | 2 | Fixed | `AwaitedMappingTest.*` | |
-| [`fleet_upgrade_strands_connection_records`](bugs/fleet-upgrade-strands-connection-records.md) | 1 | Partly fixed | `ConnectionRecordCopy.ANewMemberTakesOverTheRetiredFilesThatAddBatches` | If none of the former machines can take a member. No test shows that |
+| [`reassigned_static_port_blocks_shard`](bugs/reassigned-static-port-blocks-shard.md) | 2 | Partly fixed | `AwaitedMappingTest.*` | `reverted_awaited_mapping_blocks_shard` below |
+| [`fleet_upgrade_strands_connection_records`](bugs/fleet-upgrade-strands-connection-records.md) | 1 | Partly fixed | `ConnectionRecordCopy.ANewMemberTakesOverTheRetiredFilesThatAddBatches`, `FleetAgentTest.ExpectedFailureRetiredRecordsStayOnAMachineThatTakesNoMember` | If none of the former machines can take a member, and `crash_after_adoption_strands_records` below |
 | [`exact_records_get_error_bound`†](bugs/exact-records-get-an-error-bound.md) | 3 | Fixed | `ExportClock.ARoundHasOnlyConnectionRecordsWithTheSameError` | But for the one block that spans a change |
 | [`retired_copy_starves_new_member`](bugs/retired-copy-starves-new-member.md) | 2 | Fixed | `ConnectionRecordCopy.APeerStaysPendingWhileAnotherShardsRetiredRecordsTakeTheSpace` | |
 | [`two_damaged_blocks_truncate_copy`†](bugs/two-damaged-blocks-truncate-copy.md) | 3 | Fixed | `ConnectionRecordCopy.TheBlocksAfterADamagedOneKeepTheirListOfUnloggedSubscribers` | |
@@ -362,16 +362,16 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`unused_ipv6_address_expiry_stops_all_traffic`†](bugs/unused-ipv6-address-expiry-stops-all-traffic.md) | 2 | Fixed | `test_the_removal_of_an_unused_ipv6_address_restarts_no_session` | The removal of a next hop that was one of several addresses is in the next row |
 | [`renumbering_a_stopped_node_black_holes_flows`](bugs/renumbering-a-stopped-node-black-holes-flows.md) | 2 | Open, not attempted | `renumbering_a_stopped_node_black_holes_flows` (not in CI) | |
 | [`new_zebra_unblocks_orphaned_bgpd`](bugs/new-zebra-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | `new_zebra_unblocks_orphaned_bgpd` (not in CI) | |
-| [`apply_ignores_memory_of_stopped_machine`](bugs/apply-ignores-memory-of-stopped-machine.md) | 2 | Open, not attempted | None | |
+| [`apply_ignores_memory_of_stopped_machine`](bugs/apply-ignores-memory-of-stopped-machine.md) | 2 | Open, not attempted | `FleetAgentTest.ExpectedFailureApplyIgnoresTheMemoryOfAMachineWhoseAgentIsStopped` | |
 | [`protected_behind_closed_ipv4_fence`](bugs/protected-behind-closed-ipv4-fence.md) | 3 | Open, not attempted | `protected_behind_closed_ipv4_fence` (not in CI) | |
-| [`recovery_ends_previous_groups_quarantine`](bugs/recovery-ends-previous-groups-quarantine.md) | 3 | Open, not attempted | None | |
-| [`interrupted_removal_fails_with_mixed_releases`†](bugs/interrupted-removal-fails-with-mixed-releases.md) | 3 | Open, not attempted | None | It fails safely |
+| [`recovery_ends_previous_groups_quarantine`](bugs/recovery-ends-previous-groups-quarantine.md) | 3 | Open, not attempted | `recovery_ends_previous_groups_quarantine` (not in CI) | |
+| [`interrupted_removal_fails_with_mixed_releases`†](bugs/interrupted-removal-fails-with-mixed-releases.md) | 3 | Partly fixed | `RequestForwarder.ARepetitionAfterAnUnknownPolicyBatch*` | It still fails, with the right reason |
 | [`stale_reset_time_expires_connection`†](bugs/stale-reset-time-expires-connection.md) | 1 | Fixed | `StaleRowTest.TheStoredTimeOfAnEarlierResetDoesNotDateADemotion` | |
-| [`reverted_awaited_mapping_blocks_shard`](bugs/reverted-awaited-mapping-blocks-shard.md) | 2 | Open, not attempted | None | |
-| [`crash_after_adoption_strands_records`](bugs/crash-after-adoption-strands-records.md) | 2 | Open, not attempted | None | |
+| [`reverted_awaited_mapping_blocks_shard`](bugs/reverted-awaited-mapping-blocks-shard.md) | 2 | Open, not attempted | `reverted_awaited_mapping_blocks_shard` (not in CI) | |
+| [`crash_after_adoption_strands_records`](bugs/crash-after-adoption-strands-records.md) | 2 | Open, not attempted | `FleetAgentTest.ExpectedFailureAMemberThatIsReplacedBeforeItsPeersCopyLeavesItsRecordsRetired` | After an upgrade from 0.5.0 by drains |
 | [`tag_probes_exhaust_router_policer`†](bugs/tag-probes-exhaust-router-policer.md) | 2 | Fixed | `RoutedLinks.ALargePoolsTagsYieldToAPolicerThatCountsThem` | |
 | [`stale_reset_mark_shortens_timeout`†](bugs/stale-reset-mark-shortens-timeout.md) | 3 | Open, not attempted | None | Only beside 0.5.0 |
 | [`memif_server_node_never_restarts`](bugs/memif-server-node-never-restarts.md) | 3 | Fixed | `test_a_server_starts_again_after_a_crash` | |
 | [`node_restart_unblocks_orphaned_bgpd`](bugs/node-restart-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | `node_restart_unblocks_orphaned_bgpd` (not in CI) | |
-| [`adopted_records_block_newer_copy`](bugs/adopted-records-block-newer-copy.md) | 2 | Open, not attempted | None | |
-| [`restart_hides_large_table`](bugs/restart-hides-large-table.md) | 2 | Open, not attempted | None | |
+| [`adopted_records_block_newer_copy`](bugs/adopted-records-block-newer-copy.md) | 2 | Open, not attempted | `ConnectionRecordCopy.ExpectedFailureAdoptedRecordsBlockTheCopyOfNewerOnesOnASmallDisk` | On a small disk |
+| [`restart_hides_large_table`](bugs/restart-hides-large-table.md) | 2 | Fixed | `FleetPlanner.CountsAStartingMemberWithItsPeersTable` | Not while all three members start at once |

@@ -1,5 +1,6 @@
 // The files of connection records, their look-up and their export.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -731,6 +732,25 @@ TEST_F(ConnectionRecordCopy, APeerStaysPendingWhileAnotherShardsRetiredRecordsTa
   EXPECT_EQ(member.get_statistics().removed_early_count, 0);
   std::filesystem::remove_all(retired.get_directory());
   EXPECT_FALSE(copy_records(member, {&first_, &first_}));  // The disk is too small, so no drain waits.
+}
+
+// Older files go only after a copy, which needs twice its size free.
+TEST_F(ConnectionRecordCopy, ExpectedFailureAdoptedRecordsBlockTheCopyOfNewerOnesOnASmallDisk) {
+  record_skewed_file(first_, 701, 770, 0);
+  ConnectionStore retired(make_options("machine/s/retired/connections"));
+  record_skewed_file(retired, 1, 700, 0);
+  ConnectionStoreOptions options = make_options("machine/s/member-9/connections");
+  options.shard_directory = directory_.get_path() / "machine/s";
+  const std::uint64_t free_bytes = first_.get_statistics().size_bytes.get();
+  options.read_disk_space = [free_bytes](const std::filesystem::path& /*path*/) {
+    return std::filesystem::space_info{
+        .capacity = 10 * free_bytes, .free = free_bytes, .available = free_bytes};
+  };
+  ConnectionStore member(options);
+  const bool is_pending = copy_records(member, {&first_, &first_});
+  ASSERT_EQ(summarize(look_up({"machine/s/member-9/connections"}, 2, 69)).first, 68UL);
+  const bool has_newer_records = summarize(look_up({"machine/s/member-9/connections"}, 702, 769)).first == 68;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_pending || has_newer_records), "has_newer_records");
 }
 
 TEST_F(ConnectionRecordCopy, AtAFullBudgetNewerRecordsDisplaceOlderOnes) {

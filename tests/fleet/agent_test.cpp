@@ -1,5 +1,6 @@
 // The agents' deadlines of docs/internals/fleet-control.md, with the default settings, in simulated time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/errors.h"
 #include "config/host_check.h"
@@ -42,6 +43,22 @@ class FleetAgentTest : public testing::Test {
 
   bool has_member_on(const std::string& machine) {
     return std::ranges::count(read_placement().members, machine, &MemberPlacement::machine) != 0;
+  }
+
+  std::string find_spare_machine() {
+    for (const auto& [name, machine] : fleet_.get_local_fleet().machines) {
+      if (!has_member_on(name)) return name;
+    }
+    throw std::logic_error("every machine has a member");
+  }
+
+  // The agent finds the file at its restart.
+  void add_retired_records(const std::string& machine) {
+    const auto directory = fleet_.get_local_fleet().local.data_directory / machine / "s0/retired/connections";
+    std::filesystem::create_directories(directory);
+    replace_file(directory / "1800000000000-1010000000001-1-9.records", "records");
+    fleet_.stop_agent(machine);
+    fleet_.start_agent(machine);
   }
 
   NodeIndex find_replica_index() {
@@ -116,10 +133,7 @@ TEST_F(FleetAgentTest, ARestartedNodeGetsTheFleetsFormatLevelForARecoveryWithout
 }
 
 TEST_F(FleetAgentTest, AMemberMovesOnceToAMachineWithStrandedConnectionRecords) {
-  std::string spare;
-  for (const auto& [name, machine] : fleet_.get_local_fleet().machines) {
-    if (!has_member_on(name)) spare = name;
-  }
+  const std::string spare = find_spare_machine();
   const auto restart_spare = [&] {
     fleet_.stop_agent(spare);
     fleet_.start_agent(spare);
@@ -140,6 +154,61 @@ TEST_F(FleetAgentTest, AMemberMovesOnceToAMachineWithStrandedConnectionRecords) 
   fleet_.get_store().set_drain(spare, std::nullopt);
   restart_spare();
   EXPECT_FALSE(has_member_on(spare));
+}
+
+// Only a member makes retired records available to its shard.
+TEST_F(FleetAgentTest, ExpectedFailureRetiredRecordsStayOnAMachineThatTakesNoMember) {
+  const std::string spare = find_spare_machine();
+  fleet_.get_store().set_drain(spare, Drain::kSafe);
+  add_retired_records(spare);
+  fleet_.run_for(40 * kSecondNs);
+  const auto stranded_shards = fleet_.get_store().read_state().stranded_record_shards.at(spare);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(stranded_shards, testing::IsEmpty()), "stranded_shards");
+}
+
+// The agent writes records-adopted once its member votes, and does not wait for the peers' copies.
+TEST_F(FleetAgentTest, ExpectedFailureAMemberThatIsReplacedBeforeItsPeersCopyLeavesItsRecordsRetired) {
+  const std::string spare = find_spare_machine();
+  fleet_.get_group().host_with_uncopied_records = spare;
+  add_retired_records(spare);
+  fleet_.run_until([&] { return has_member_on(spare) && is_protected() == true; });
+  fleet_.run_for(3 * kSecondNs);
+  fleet_.crash_machine(spare);
+  fleet_.run_until([&] { return !has_member_on(spare) && is_protected() == true; });
+  fleet_.start_agent(spare);
+  fleet_.run_for(40 * kSecondNs);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_member_on(spare)), "has_member_on");
+
+  // The workaround of docs/operate/connection-records.md.
+  std::filesystem::remove(fleet_.get_local_fleet().local.data_directory / spare / "s0/records-adopted");
+  fleet_.stop_agent(spare);
+  fleet_.start_agent(spare);
+  fleet_.run_until([&] { return has_member_on(spare); });
+}
+
+// A machine's memory size is in a key that expires with its agent's lease.
+TEST_F(FleetAgentTest, ExpectedFailureApplyIgnoresTheMemoryOfAMachineWhoseAgentIsStopped) {
+  const Fleet& current = fleet_.get_local_fleet();
+  const Fleet next = parse_fleet(current.text + "\nnat.max_connections = 30000000\n", current.path);
+  const std::size_t member_bytes = config::estimate_memory_bytes(next.shards.at("s0").config);
+  const std::string small_machine = read_placement().members[find_replica_index()].machine;
+  FleetStore& store = fleet_.get_store();
+  const auto report_other_machines_memory = [&] {
+    store.renew_lease();
+    for (const auto& [name, machine] : current.machines) {
+      if (name != small_machine) store.write_report(name, {.memory_bytes = 2 * member_bytes});
+    }
+  };
+  store.set_drain(find_spare_machine(), Drain::kSafe);
+  fleet_.stop_agent(small_machine);
+  report_other_machines_memory();
+  store.write_report(small_machine, {.memory_bytes = member_bytes});
+  ASSERT_THROW(apply_file(store, next, /*may_restart=*/false, 0), InputError);
+  fleet_.run_for(2 * kMachineTimeoutNs);
+  report_other_machines_memory();
+  ASSERT_TRUE(has_member_on(small_machine));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(apply_file(store, next, /*may_restart=*/false, 0), InputError),
+                          "it throws nothing");
 }
 
 TEST_F(FleetAgentTest, ApplyRefusesATableThatLeavesNoMemoryForItsStart) {

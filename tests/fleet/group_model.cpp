@@ -82,6 +82,8 @@ std::optional<metrics::NodeStatus> NodeModel::try_get_status() {
     const NodeModel* peer = find_peer(index);
     if (index != index_)
       status.peers.push_back({config_.nodes[index].name, peer != nullptr, peer && peer->is_caught_up()});
+    if (index != index_ && config_.nodes[index].host == group_.host_with_uncopied_records)
+      status.pending_record_sources = {config_.nodes[index].name};
   }
   const NodeModel* primary = group_.primary_;
   if (is_voter_) status.epoch = group_.epoch_;

@@ -61,6 +61,7 @@ class GroupModel {
   MonotonicNs catch_up_ns = 500 * kMillisecondNs;
   std::uint64_t remaining_block_count = 0;  // The answer to release_addresses.
   std::vector<nlohmann::json> release_requests;
+  std::string host_with_uncopied_records;  // Its peers list it in pending_record_sources.
 
  private:
   friend class NodeModel;
