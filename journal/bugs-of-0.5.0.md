@@ -20,19 +20,19 @@ The listed bugs:
 | Rank | Fixed | Fixed from level 1 | Partly fixed | Open, attempted | Open, not attempted | Unknown | All |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 30 | 4 | 5 | 0 | 0 | 0 | 39 |
-| 2 | 42 | 1 | 12 | 1 | 3 | 1 | 60 |
+| 2 | 41 | 1 | 13 | 1 | 3 | 1 | 60 |
 | 3 | 48 | 2 | 14 | 0 | 12 | 0 | 76 |
-| All | 120 | 7 | 31 | 1 | 15 | 1 | 175 |
+| All | 119 | 7 | 32 | 1 | 15 | 1 | 175 |
 
 [The finds of the independent tests](#the-finds-of-the-independent-tests):
 
-| Rank | Fixed | Partly fixed | Open, not attempted | All |
-| --- | --- | --- | --- | --- |
-| 1 | 23 | 4 | 3 | 30 |
-| 2 | 37 | 4 | 7 | 48 |
-| 3 | 20 | 4 | 3 | 27 |
-| None | 0 | 0 | 1 | 1 |
-| All | 80 | 12 | 14 | 106 |
+| Rank | Fixed | Fixed from level 1 | Partly fixed | Open, not attempted | All |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 23 | 0 | 4 | 3 | 30 |
+| 2 | 36 | 1 | 4 | 7 | 48 |
+| 3 | 20 | 0 | 4 | 3 | 27 |
+| None | 0 | 0 | 0 | 1 | 1 |
+| All | 79 | 1 | 12 | 14 | 106 |
 
 No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were. The list itself excluded K7 and K13 as limits, K6 and K38 as speed ([the figures](figures-0.5.1.md)), and the rest of K46 as features.
 
@@ -47,7 +47,7 @@ No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were.
 | [`recovery/deterministic_pool_binds_port_twice`](bugs/deterministic-pool-binds-port-twice.md) | 1 | Fixed | `UnknownPorts.AnAssignedBlockUnderTwoFifthsFullBindsNoneOfThemAgain` | Up to a fill of 40%; beyond that it is K4 |
 | [`record/power_loss_gives_live_gre_host_to_another_subscriber`](bugs/power-loss-gives-live-gre-host-to-another-subscriber.md) | 1 | Fixed | `Portless.ARecoveryKeepsTheRemoteHostOfAnEndedConnectionToo` | |
 | [K4](bugs/k08-lone-survivor-binds-twice.md) | 1 | Partly fixed | `UnknownPorts.ExpectedFailure*` | The status reports it, and deterministic pools and forwards avoid the likely ports. Ports are still bound twice from a fill of 30%. The failed prototype predates 0.5.0 |
-| [`recovery/recovery_fills_nat64_table`](bugs/recovery-fills-nat64-table.md) | 2 | Fixed from level 1 | `PortQuarantine.IdleIpv6SubscribersGiveWayToNewOnes`, `PortQuarantine.ExpectedFailureAtLevelZeroIdle*` | |
+| [`recovery/recovery_fills_nat64_table`](bugs/recovery-fills-nat64-table.md) | 2 | Fixed from level 1 | `PortQuarantine.IdleIpv6SubscribersGiveWayToNewOnes`, `PortQuarantine.ExpectedFailureAtLevelZeroIdle*`, `PortQuarantine.ExpectedFailureAtLevelZeroIdleIpv6*` | |
 | [D2's refusals after a power loss](bugs/sizing-page-is-too-small.md) | 2 | Unknown | None | The quarantine changed and the manual's pool grew, but that run was not repeated |
 | ["Quarantines add up"](bugs/small-blocks-refuse-tcp-after-a-recovery.md) | 3 | Partly fixed | `QuarantineAtLevel.RepeatedRecoveriesLeaveMostPortsOfAnIdleBlock` | Reserved sets shrink. The rest is a limit |
 | [`recovery/k5_power_loss_after_election_needs_operator`, K5](bugs/power-loss-after-election-needs-operator.md) | 2 | Fixed | `RecoveryRuleTest.AnEpochThatNoDiskHasSyncedNeedsNoOperator` | |
@@ -83,15 +83,15 @@ No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were.
 | [`specs/esp_connection_loses_address_pairing`](bugs/esp-connection-loses-address-pairing.md) | 2 | Fixed | `Portless.ALiveConnectionKeepsItsSubscriberPaired` | |
 | [`features/esp_leaves_from_other_address_than_ike`](bugs/esp-leaves-from-other-address-than-ike.md) | 3 | Fixed | `Portless.TheyFollowAStaticMappingRatherThanAnUnusedBlock` | |
 | [`upgrade/empty_nat64_prefixes_break_connections`](bugs/empty-nat64-prefixes-break-connections.md) | 2 | Fixed | `OperationsReloadCheck.ReloadRefusesToEmptyTheNat64PrefixesButRemovesTheTable` | That reload is refused |
-| [`upgrade/reload_drops_later_fragments`](bugs/reload-drops-later-fragments.md) | 3 | Partly fixed | `Reload.FragmentsFollowAConnectionWhoseAddressesAreNoLongerAdmitted`, `Reload.ExpectedFailureAReorderedFragmentIsDropped*` | A reordered fragment of a translated connection whose remote address has become an inside one |
+| [`upgrade/reload_drops_later_fragments`](bugs/reload-drops-later-fragments.md) | 3 | Partly fixed | `Reload.FragmentsFollowAConnectionWhoseAddressesAreNoLongerAdmitted`, `Reload.ExpectedFailureAReorderedFragmentIsDropped*`, `Reload.ExpectedFailureAReorderedFragment*` | A reordered fragment of a translated connection whose remote address has become an inside one |
 | [`specs/nat64_accepts_wrong_ip_checksum`](bugs/nat64-accepts-wrong-ip-checksum.md) | 3 | Fixed | `Nat64.AWrongIpv4HeaderChecksumIsNotRepairedByTheTranslation` | |
 | [`specs/hairpin_to_ipv6_repeats_identification`](bugs/hairpin-to-ipv6-repeats-identification.md) | 3 | Fixed | `Nat64.HairpinsThatAreFragmentedTowardAHostGetDifferentIdentifications` | |
 | [`specs/nat64_has_unlisted_deviations`](bugs/nat64-has-unlisted-deviations.md) | 3 | Fixed | `Nat64.AnErrorHasNoPrivateSourceUnderTheWellKnownPrefix` | |
 | [`specs/pcp_port_resets_reused_tuple`](bugs/pcp-port-resets-reused-tuple.md) | 3 | Fixed | `Pcp.ASynToAMappedPortProlongsAClosedConnectionForItsAnswer` | |
 | [`specs/pcp_peer_renewal_does_not_refresh`](bugs/pcp-peer-renewal-does-not-refresh.md) | 3 | Fixed | `Pcp.PeerRefreshesATcpConnectionBeforeItsHandshake` | |
-| [K46, PEER's nonce](bugs/pcp-peer-ignores-its-nonce.md) | 3 | Fixed from level 1 | `Pcp.APeerWithAnotherNonceIsNotAuthorizedUntilTheConnectionEnds`, `Pcp.ExpectedFailureAtLevelZeroAPeer*` | 16 bits of it |
+| [K46, PEER's nonce](bugs/pcp-peer-ignores-its-nonce.md) | 3 | Fixed from level 1 | `Pcp.APeerWithAnotherNonceIsNotAuthorizedUntilTheConnectionEnds`, `Pcp.ExpectedFailureAtLevelZeroAPeer*`, `Pcp.ExpectedFailureAtLevelZero*` | 16 bits of it |
 | [A GRE or ESP remote host has no quarantine](bugs/remote-host-passes-without-a-quarantine.md) | 3 | Fixed from level 1 | `Portless.OneSubscriberOfAnAddressHasARemoteHostAtATime`, `Portless.ExpectedFailureAtLevelZero*` | At level 0 it remains only if the subscriber moves |
-| [The seven other "perhaps intended"](bugs/perhaps-intended-deviations.md) | 3 | Open, not attempted | `Pcp.ExpectedFailureAConnectionThatAPeerOpens*`, `Portless.ExpectedFailureARemoteHostInUse*`, `Portless.ExpectedFailureAnIcmpErrorThatQuotes*` | Three are known issues. The page has the other four |
+| [The seven other "perhaps intended"](bugs/perhaps-intended-deviations.md) | 3 | Open, not attempted | `Pcp.ExpectedFailureAConnectionThatAPeerOpens*`, `Portless.ExpectedFailureARemoteHostInUse*`, `Portless.ExpectedFailureAnIcmpErrorThatQuotes*`, `Portless.ExpectedFailureARemoteHostInUse*`, `Portless.ExpectedFailureAnIcmpError*`, `Pcp.ExpectedFailureAConnectionThatAPeerOpens*` | Three are known issues. The other four are in the manual |
 
 ## 3. At the limits
 
@@ -108,7 +108,7 @@ No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were.
 | [K37](bugs/new-ipv6-subscriber-waits-for-disks.md) | 3 | Open, not attempted | `SpareBlocks.ExpectedFailureANewIpv6SubscriberWaitsForTheDisks` | |
 | [`record/many_mappings_make_changes_depose_primary`](bugs/many-mappings-make-changes-depose-primary.md) | 2 | Fixed | `OperatorTaskTest.TheLinkTaskLeavesTheInstallationOfAPolicyToTheOperatorTask` | |
 | [`limits/raising_nat64_limit_pauses_all_nodes`](bugs/raising-nat64-limit-pauses-all-nodes.md) | 3 | Partly fixed | `OperatorTaskTest.LargerHostIndexesAreCompleteBeforeTheWorkersPause`, `OperatorTaskTest.ExpectedFailureAReplicaBuildsALargerHostIndexInOneReplayStep` | A replica's replay is delayed |
-| [`limits/large_nat64_table_frees_hosts_late`](bugs/large-nat64-table-frees-hosts-late.md) | 3 | Partly fixed | `BackgroundPass.FreesAHostOfALargeTableWithinTwoSeconds`, `BackgroundPass.ExpectedFailureManyUsedSlots*` | Over 4M used slots still take longer than 2 s |
+| [`limits/large_nat64_table_frees_hosts_late`](bugs/large-nat64-table-frees-hosts-late.md) | 3 | Partly fixed | `BackgroundPass.FreesAHostOfALargeTableWithinTwoSeconds`, `BackgroundPass.ExpectedFailureManyUsedSlots*`, `BackgroundPass.ExpectedFailure*` | Over 4M used slots still take longer than 2 s |
 | [`upgrade/forward_changes_stall_draining`](bugs/forward-changes-stall-draining.md) | 3 | Fixed | `BackgroundPass.ReachesTheLastSubscriberWhileEveryMillisecondHasAReload` | |
 | [K22](bugs/removal-delays-later-commands.md) | 3 | Partly fixed | `OperatorTaskTest.ConsecutiveRemovalsShareOneWaitForTheirRows`, `OperatorTaskTest.ExpectedFailureAnAddedForward*` | An addition or a reload still waits |
 | [K23](bugs/removed-subscribers-are-never-freed.md) | 3 | Open, not attempted | `RetiredSubscribers.ExpectedFailure*` | |
@@ -177,7 +177,7 @@ No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were.
 | [`network/flooded_frames_are_emitted_twice`](bugs/flooded-frames-are-emitted-twice.md) | 1 | Fixed | `FloodedFrameTest` | With the switch filter on the router's port. Otherwise a limit |
 | [`network/large_pool_prolongs_crash`](bugs/large-pool-prolongs-crash.md) | 2 | Partly fixed | `test_a_large_pools_packets_avoid_a_dead_node_while_its_routes_stay`, `cold_takeover_with_large_pool_is_slow` (not in CI) | Cold standbys, and the 20 s after some reloads, which no test shows |
 | [`network/nat64_black_hole_after_mac_change`](bugs/nat64-black-hole-after-mac-change.md) | 2 | Fixed | `KernelRoutesTest.CorrectsTheIpv6NeighbourEntriesOfBothEnds` | |
-| [`network/protected_without_nat64_announcement`](bugs/protected-without-nat64-announcement.md) | 2 | Fixed | `test_a_node_that_does_not_announce_the_nat64_prefix_is_not_protected` | Not behind a router that forwards no IPv4 probe, or on a cold standby |
+| [`network/protected_without_nat64_announcement`](bugs/protected-without-nat64-announcement.md) | 2 | Partly fixed | `test_a_node_that_does_not_announce_the_nat64_prefix_is_not_protected`, `unprobed_nat64_node_is_protected` (not in CI) | Not behind a router that forwards no IPv4 probe, or on a cold standby |
 | [`network/dpdk_fallback_keeps_edited_queues`](bugs/dpdk-fallback-keeps-edited-queues.md) | 2 | Fixed | `DpdkFallbackTest.OtherDevicesOrQueuesNeedANewProcessThatUsesTheCopy` | The test omits the `exec`, and was not seen to fail |
 | [K39](bugs/slight-loss-keeps-traffic.md) | 2 | Open, attempted | `slight_loss_keeps_traffic` (not in CI) | Seven settings, in 1,000 simulated trials each |
 | [`network/control_queue_drops_traffic`](bugs/control-queue-drops-traffic.md) | 3 | Fixed | `XdpSocketsTest.AControlQueueNeedsAnRssTable` | Such a start is refused |
@@ -186,7 +186,7 @@ No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were.
 | [K55](bugs/unmeasured-link-is-protected.md) | 3 | Partly fixed | `SegmentNodes.ForwardWithoutIpv4*`, `lone_gateways_faulty_link_is_protected` (not in CI) | A lone gateway's side without a router |
 | [`network/zebra_restart_restores_stale_routes`](bugs/zebra-restart-restores-stale-routes.md) | 2 | Fixed | `ZebraGuardTest.BgpStaysBlockedUntilTheBgpdOfAnEndedZebraRestarts` | |
 | [`network/stalled_zebra_outlasts_bfd`](bugs/stalled-zebra-outlasts-bfd.md) | 2 | Fixed | `ZebraGuardTest.TheRouterLearnsOfTheBlockWithoutATimeout` | |
-| [K40](bugs/killed-node-keeps-routes-with-frr.md) | 2 | Partly fixed | `test_a_node_that_is_killed_together_with_its_zebra_gets_no_traffic` | The kill is fixed while a survivor is healthy. The crashes of 101 to 512 ms were not investigated, and no test shows either rest |
+| [K40](bugs/killed-node-keeps-routes-with-frr.md) | 2 | Partly fixed | `test_a_node_that_is_killed_together_with_its_zebra_gets_no_traffic`, `MetricPolicyTest.ExpectedFailure*` | The kill is fixed while a survivor is healthy. The crashes of 101 to 512 ms were not investigated, and have no test |
 | [`network/full_outside_ring_drops_inbound_frames`, R5](bugs/full-outside-ring-drops-inbound-frames.md) | 3 | Fixed | `EthernetQueueTest.AFullRingRefusesNoFrameOfTheOtherSide` | |
 | [`network/short_pause_loses_routed_packets`](bugs/short-pause-loses-routed-packets.md) | 3 | Open, not attempted | `short_pause_loses_routed_packets` (not in CI) | Four options, none built |
 | [K42](bugs/gateway-stop-loses-packets.md) | 3 | Partly fixed | `test_the_stop_of_the_gateway_that_has_the_addresses_loses_no_packet`, `fleet_drain_loses_packets` (not in CI), `LoadShedding.AStreamThatFillsTheOverflowLosesOnlyItsOwnPackets` | Only the gateway's stop is fixed |
@@ -286,7 +286,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`reload_during_reset_scan_diverges_replica`†](bugs/reload-during-reset-scan-diverges-replica.md) | 2 | Fixed | `OperatorTaskTest.NoOtherTaskLogsInputsUntilAPolicyIsInstalled` | |
 | [`quarantine_refuses_tcp_while_pool_shows_free`†](bugs/small-blocks-refuse-tcp-after-a-recovery.md) | 3 | Fixed | `PortQuarantine.SmallSpareBlocksKeepMostPortsForTcp` | Blocks of 1 or 2 ports are still withheld whole |
 | [`margin_exhausts_pool`†](bugs/margin-exhausts-pool.md) | 2 | Fixed | `DiskWaits.MappingsWithinOneSyncCauseNoLaterRefusal` | The change was undone |
-| [`expired_esp_reopens_on_removed_address`†](bugs/expired-esp-reopens-on-removed-address.md) | 2 | Fixed | `Portless.AnExpiredConnectionDoesNotReopenOnARemovedAddress` | |
+| [`expired_esp_reopens_on_removed_address`†](bugs/expired-esp-reopens-on-removed-address.md) | 2 | Fixed from level 1 | `Portless.AnExpiredConnectionDoesNotReopenOnARemovedAddress`, `Portless.ExpectedFailureAtLevelZeroARecovery*` | At level 0 it remains after a recovery |
 | [`old_resets_are_pinned`†](bugs/old-resets-are-pinned.md) | 2 | Fixed | `StaleRowTest.ARepeatedScanPinsNoResetAfterTheFailureWindow` | |
 | [`late_replica_crashes_recovered_primary`†](bugs/late-replica-crashes-recovered-primary.md) | 2 | Fixed | `FileSystemTest.AReaderKeepsTheBytesOfAFileThatIsRemoved` | |
 | [`corrupt_peer_disks_file_disqualifies_intact_peer`†](bugs/corrupt-peer-disks-file-disqualifies-intact-peer.md) | 3 | Fixed | `PeerDiskRecorder.IgnoresAFileWithAChangedDigit` | |
@@ -327,7 +327,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`finished_api_requests_fill_limit`†](bugs/finished-api-requests-fill-limit.md) | 2 | Fixed | `OperationsApi.AFinishedRequestDoesNotCountTowardTheLimit` | |
 | [`unread_api_listing_delays_stop`](bugs/unread-api-listing-delays-stop.md) | 2 | Fixed | `OperationsApi.AClientThatDoesNotReadDoesNotDelayTheServersStop` | |
 | [`varying_sync_time_prolongs_stop`†](bugs/varying-sync-time-prolongs-stop.md) | 2 | Fixed | `SyncPacer.AVaryingLatencyDoesNotKeepTheWindowSmall` | |
-| [`slow_forwarded_listing_delays_stop`](bugs/slow-forwarded-listing-delays-stop.md) | 3 | Fixed | `RequestForwarder.AStopEndsAPeersListingHoweverFastThatIsRead` | The parse of one very large file is not interrupted |
+| [`slow_forwarded_listing_delays_stop`](bugs/slow-forwarded-listing-delays-stop.md) | 3 | Fixed | `RequestForwarder.AStopEndsAPeersListingHoweverFastThatIsRead`, `finalize_on_hanging_disk_delays_stop` (not in CI) | The parse of one very large file is not interrupted, nor is `upgrade finalize` on a hanging disk |
 | [`stopped_capture_reports_success`†](bugs/stopped-capture-reports-success.md) | 3 | Fixed | `OperationsApi.ACaptureReportsThatAStopHasCutItShort` | |
 | [`unreachable_dns_delays_stop`](bugs/unreachable-dns-delays-stop.md) | 3 | Fixed | `BlockedDns.*` | |
 | [`crash_makes_remote_lookup_hide_lost_file`](bugs/crash-makes-remote-lookup-hide-lost-file.md) | 1 | Fixed | `ConnectionRecords.TheFileOfAStartClaimsNoTimeOfTheBatchesThatItRepeats` | |
@@ -370,7 +370,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`reverted_awaited_mapping_blocks_shard`](bugs/reverted-awaited-mapping-blocks-shard.md) | 2 | Open, not attempted | `reverted_awaited_mapping_blocks_shard` (not in CI) | |
 | [`crash_after_adoption_strands_records`](bugs/crash-after-adoption-strands-records.md) | 2 | Open, not attempted | `FleetAgentTest.ExpectedFailureAMemberThatIsReplacedBeforeItsPeersCopyLeavesItsRecordsRetired` | After an upgrade from 0.5.0 by drains |
 | [`tag_probes_exhaust_router_policer`†](bugs/tag-probes-exhaust-router-policer.md) | 2 | Fixed | `RoutedLinks.ALargePoolsTagsYieldToAPolicerThatCountsThem` | |
-| [`stale_reset_mark_shortens_timeout`†](bugs/stale-reset-mark-shortens-timeout.md) | 3 | Open, not attempted | None | Only beside 0.5.0 |
+| [`stale_reset_mark_shortens_timeout`†](bugs/stale-reset-mark-shortens-timeout.md) | 3 | Open, not attempted | `stale_reset_mark_shortens_timeout` (not in CI) | Only beside 0.5.0 |
 | [`memif_server_node_never_restarts`](bugs/memif-server-node-never-restarts.md) | 3 | Fixed | `test_a_server_starts_again_after_a_crash` | |
 | [`node_restart_unblocks_orphaned_bgpd`](bugs/node-restart-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | `node_restart_unblocks_orphaned_bgpd` (not in CI) | |
 | [`adopted_records_block_newer_copy`](bugs/adopted-records-block-newer-copy.md) | 2 | Open, not attempted | `ConnectionRecordCopy.ExpectedFailureAdoptedRecordsBlockTheCopyOfNewerOnesOnASmallDisk` | On a small disk |
