@@ -1,6 +1,6 @@
 # The bugs of 0.5.0, and their states
 
-A model compiled this from the journal, the tests' sources and the history. **It ran nothing.** A search of the sources found every test that is named here, but whether it passes, or failed before its fix, is
+A model compiled this from the journal, the tests' sources and the history. **It ran nothing for that.** A search of the sources found every test that is named here, but whether it passes, or failed before its fix, is
 the claim of the linked page. `.ci/run` runs each test that is not marked. A test with `ExpectedFailure` in its name, and any test of an open bug, shows the bug.
 
 Rank 1 is lost data, a wrong answer or a security hole, rank 2 a crash, a hang or an outage beyond a promise, and rank 3 a lesser broken promise. The ranks are those of the list with which the work on 0.5.1 began,
@@ -29,10 +29,10 @@ The listed bugs:
 | Rank | Fixed | Fixed from level 1 | Partly fixed | Open, not attempted | All |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 23 | 0 | 4 | 3 | 30 |
-| 2 | 36 | 1 | 4 | 7 | 48 |
+| 2 | 35 | 1 | 5 | 7 | 48 |
 | 3 | 20 | 0 | 4 | 3 | 27 |
 | None | 0 | 0 | 0 | 1 | 1 |
-| All | 79 | 1 | 12 | 14 | 106 |
+| All | 78 | 1 | 13 | 14 | 106 |
 
 No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were. The list itself excluded K7 and K13 as limits, K6 and K38 as speed ([the figures](figures-0.5.1.md)), and the rest of K46 as features.
 
@@ -270,7 +270,7 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`large_pool_router_return_loses_packets`](bugs/large-pool-router-return-loses-packets.md) | 3 | Fixed | `KernelRoutesTest.ANewRouterGetsTimeToLearnALargePool` | By a longer timer |
 | [`virtio_server_node_never_restarts`](bugs/virtio-server-node-never-restarts.md) | 2 | Fixed | `test_a_server_starts_again_after_a_crash` | |
 | [`virtio_client_never_reconnects`](bugs/virtio-client-never-reconnects.md) | 2 | Fixed | `test_a_client_ends_with_its_switch_so_that_a_restart_connects_again` | |
-| [`renumbered_nat64_node_black_holes_flows`](bugs/renumbered-nat64-node-black-holes-flows.md) | 2 | Fixed | `test_the_routers_learn_a_nodes_new_ipv6_address` | On a running node. See also the late finds |
+| [`renumbered_nat64_node_black_holes_flows`](bugs/renumbered-nat64-node-black-holes-flows.md) | 2 | Partly fixed | `test_the_routers_learn_a_nodes_new_ipv6_address` | Only on a running node whose next hop was its one address. See `renumbering_a_stopped_node_black_holes_flows` below |
 
 ### The core
 

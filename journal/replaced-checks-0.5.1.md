@@ -193,4 +193,5 @@ Model-judged, by a model that wrote none of the changes but the last row's. It r
 | f09eeda8 | `LongFaultTest` | **Reclassified, not fixed,** as the section above says | The expected failure has the old input, and its setup still asserts the pin |
 | 2def7d66, 87bf2d22, 849740ad, and the others from d2acef55 to d99f2e92 | Instruction counts, scripts and models | Equal or stricter | Added cases, moved code and setup. The openings are counted after the old figures of their load |
 | 9fb48247 to cd6c9038 | `test_vhost_user.py`, `new_zebra_unblocks_orphaned_bgpd` | Equal | One more parameter, and a shared function. The rest are added cases |
+| b76ce45c, 8d4449f2, 47df9bf3 | `FleetAgentTest`, `GroupModel` | Equal | A shared function finds the only spare machine, and the model's new field is empty by default. The added cases use simulated time or none |
 | fae2a5d9 | `PortQuarantine.IdleIpv6SubscribersGiveWayToNewOnes` | Stricter; it has had no second reader | When run at level 0, which has the bug, the old test passed, so it did not show its fix. The new subscribers now stay active: none is refused at level 1, and some are at level 0 |
