@@ -29,10 +29,10 @@ The listed bugs:
 | Rank | Fixed | Fixed from level 1 | Partly fixed | Open, not attempted | All |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 23 | 0 | 4 | 3 | 30 |
-| 2 | 35 | 1 | 5 | 7 | 48 |
+| 2 | 35 | 1 | 5 | 8 | 49 |
 | 3 | 20 | 0 | 4 | 3 | 27 |
 | None | 0 | 0 | 0 | 1 | 1 |
-| All | 78 | 1 | 13 | 14 | 106 |
+| All | 78 | 1 | 13 | 15 | 107 |
 
 No whole case was shown to be a limit; [parts of some](limits-of-0.5.1.md) were. The list itself excluded K7 and K13 as limits, K6 and K38 as speed ([the figures](figures-0.5.1.md)), and the rest of K46 as features.
 
@@ -375,3 +375,4 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`node_restart_unblocks_orphaned_bgpd`](bugs/node-restart-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | `node_restart_unblocks_orphaned_bgpd` (not in CI) | |
 | [`adopted_records_block_newer_copy`](bugs/adopted-records-block-newer-copy.md) | 2 | Open, not attempted | `ConnectionRecordCopy.ExpectedFailureAdoptedRecordsBlockTheCopyOfNewerOnesOnASmallDisk` | On a small disk |
 | [`restart_hides_large_table`](bugs/restart-hides-large-table.md) | 2 | Fixed | `FleetPlanner.CountsAStartingMemberWithItsPeersTable` | Not while all three members start at once |
+| [`icmp_limit_ends_tags`†](bugs/icmp-limit-ends-tags.md) | 2 | Open, not attempted | None | Over 4,096 prefixes, and two limits at a router |
