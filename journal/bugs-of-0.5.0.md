@@ -375,4 +375,4 @@ The ranks are the testers' own, the worse one where they gave two. † marks a b
 | [`node_restart_unblocks_orphaned_bgpd`](bugs/node-restart-unblocks-orphaned-bgpd.md) | 2 | Open, not attempted | `node_restart_unblocks_orphaned_bgpd` (not in CI) | |
 | [`adopted_records_block_newer_copy`](bugs/adopted-records-block-newer-copy.md) | 2 | Open, not attempted | `ConnectionRecordCopy.ExpectedFailureAdoptedRecordsBlockTheCopyOfNewerOnesOnASmallDisk` | On a small disk |
 | [`restart_hides_large_table`](bugs/restart-hides-large-table.md) | 2 | Fixed | `FleetPlanner.CountsAStartingMemberWithItsPeersTable` | Not while all three members start at once |
-| [`icmp_limit_ends_tags`†](bugs/icmp-limit-ends-tags.md) | 2 | Open, not attempted | None | Over 4,096 prefixes, and two limits at a router |
+| [`icmp_limit_ends_tags`†](bugs/icmp-limit-ends-tags.md) | 2 | Open, not attempted | `icmp_limit_ends_tags` (not in `.ci/run`) | Over 4,096 prefixes, and two limits at a router |
