@@ -2,6 +2,24 @@
 
 [Performance](../docs/performance.md) has the method, the commands and the current figures. This page has every run, with the targets and the comparisons with earlier releases.
 
+## Before the release
+
+fa1c773d was alternated three times with 756b5d5f and the same bench. Later commits changed no packet path. The host withheld 13, 7 and 116 s of CPU time in the new code's runs, and 47, 1 and 239 s in the others.
+Two measurements exceeded the time that was allowed for them.
+
+| Figure | fa1c773d | 756b5d5f |
+| --- | --- | --- |
+| Outages of five crashes, ms | 3.3, 2.9, 2.5, 2.4, 2.9; 2.4, 2.8, 2.4, 3.1, 2.1; 4.6, 3.3, 7.7, 77.4, 3.7 | Timeout; 6.5, 9.2, 20.7, 3.8, 4.0; 5.1, 3.3, 4.1, 4.2, 14.2 |
+| Their threshold, ms | 1.01, 1.04, 1.07 | 1.5, 6.0 |
+| Longest wait outside the outages, ms | 30, 14, 72 | 175, 137 |
+| p99, us | 229, 207, 1,753 | 803, 1,737 |
+| p99.9, us | 983, 664, 8,520 | 3,965, 7,143 |
+| Mpps that held for 20 s | 17.0, 15.8, timeout during a trial of 10.4 | 13.9, 18.1, none |
+| Their cores | 9.6, 9.5 | 9.1, 9.1 |
+| Median and worst gap of ten crashes behind BIRD, ms | 9.1 and 11.5; 8.6 and 9.1; 8.8 and 10.2 | 8.9 and 9.7; 8.0 and 9.2; 8.9 and 9.5 |
+
+The outage of 77 ms was in the contended run, and its cause is unknown. No run had a violation.
+
 ## Without the margin of reserved ports
 
 e3981eb9 and d399754f, which have the same `src/`, were each alternated with 756b5d5f and the same bench. The machine was quiet: the host withheld at most 13 s of CPU time in a run. One further run of 756b5d5f's crashes and carrier load timed out.
