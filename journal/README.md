@@ -203,6 +203,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The manual of 0.5.0, and trying its procedures](manual-of-0.5.0.md)
 - [The reproductions of earlier bugs](reproductions-of-0.5.0.md)
 - [The full check before 0.5.0](full-check-of-0.5.0.md)
+- [The checks before 0.5.1](release-checks-of-0.5.1.md)
 - [The design review of 0.5.0, and three new workloads](design-review-of-0.5.0.md)
 - [The targets of 0.5.0: met, missed or not tried](targets-of-0.5.0.md)
 - [Open results after the speed work, the upgrades and the automatic recovery](open-results-of-0.5.0.md)

@@ -6,4 +6,5 @@
 - **Cause,** from a trace of each read. `read_committed_state` returns at once if the rows that it read were committed before. The fix for counters that fell made `subscriber` claim the node's last applied batch,
   which an election always raises. So each read, 120 ms for the scan of the pool, needed an interval without a lost tail, and 40 reads in a row had one to three.
 - **Fix.** Two reads: the rows with their own batch, and then the counters alone, which takes microseconds.
-- **Test.** The same test under ThreadSanitizer, which `.ci/run` has. Its cold case failed in at least 4 of 18 runs on a busy host.
+- **Test.** The same test under ThreadSanitizer, which `.ci/run` has. Its cold case failed in at least 4 of 18 runs on a busy host. With the fix, 13 of 14 runs of either case passed at load averages of 150 to 240, and both passed in `.ci/run`.
+  The other failed differently: `switchover` found another one running for all of its 6 s.
